@@ -10,7 +10,7 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
-import coref.inference.stages.admission.RefillValueSketches;
+import coref.inference.stages.commonvalues.RefillValueSketches;
 import coref.query.index.TermIndexRefill;
 import coref.store.BlobStore;
 import coref.store.snapshot.ErasureState;

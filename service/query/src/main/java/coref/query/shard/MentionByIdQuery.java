@@ -1,10 +1,10 @@
 package coref.query.shard;
 
-import coref.inference.schema.Presence;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.Presence;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.inference.stages.decisions.MentionConstraints;

@@ -1,18 +1,18 @@
 package coref.server.gateway;
 
 import static java.util.stream.Collectors.joining;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A withdrawal's ticket stands for the moment at which it was drawn. */
 final class LateWithdrawalTest {
-  private static final List<String> IDS = List.of("before", "retried", "own", "corrected", "new", "piped");
+  private static final List<String> IDS =
+      List.of("before", "retried", "own", "corrected", "new", "piped");
 
   @TempDir Path folder;
 

@@ -78,7 +78,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   /** Reads the stored body of an id only once, however many bodies come for it. */
-  static void admitSent(
+  public static void admitSent(
       long key, List<SentBody> bodies, Shard shard, ShardLookup lookup, Counters counters) {
     if (bodies.size() == 1 && admitIfPlain(key, bodies.get(0).body(), shard, lookup, counters)) {
       return;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * Applies sends and withdrawals to an id that is not erased, by the table in docs/architecture.md.
  * It files the bodies that lose. Its caller stores the best one, and the covers.
  */
-final class IdAdmission {
+public final class IdAdmission {
   private final UnresolvedBodies losers;
   private RankedBody best;
   private Presence presence;
@@ -25,7 +25,7 @@ final class IdAdmission {
   /**
    * @param best the id's best body so far, whether it is served or withheld; or null
    */
-  IdAdmission(UnresolvedBodies losers, RankedBody best, Withdrawal withdrawal) {
+  public IdAdmission(UnresolvedBodies losers, RankedBody best, Withdrawal withdrawal) {
     this.losers = losers;
     this.best = best;
     this.presence = withdrawal.presenceWith(best == null ? null : best.mention());
@@ -56,14 +56,14 @@ final class IdAdmission {
         });
   }
 
-  void withdraw(Cover cover) {
+  public void withdraw(Cover cover) {
     presence = presence.afterWithdrawal(cover);
   }
 
   /**
    * @param bodies in {@link RankedBody#ADMISSION_ORDER}, and between the same two withdrawals
    */
-  void send(List<RankedBody> bodies) {
+  public void send(List<RankedBody> bodies) {
     boolean replaces = replacesWithheld(bodies.get(0));
     if (replaces || (best != null && best.rank() == 0)) {
       bodies.stream().filter(this::isSentAnew).forEach(losers::dropReplaced);
@@ -114,7 +114,7 @@ final class IdAdmission {
   }
 
   /** As it is to be stored. Null if the id has no body. */
-  Mention best() {
+  public Mention best() {
     return best == null ? null : presence.stamp(best.mention()).withAfterTicket(afterTicket);
   }
 

@@ -12,6 +12,8 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage;
+import coref.inference.stages.quarantine.UpdateQuarantineStage;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

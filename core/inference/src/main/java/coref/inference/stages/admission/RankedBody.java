@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One of the bodies that were sent under an id, with what ranks it among the others. */
-final class RankedBody {
+public final class RankedBody {
   /** Ascending by revision, and within a revision by load. Bodies that tie are a conflict. */
   static final Comparator<RankedBody> BY_VERSION =
       Comparator.comparingLong(RankedBody::revision).thenComparingLong(RankedBody::rank);
@@ -27,7 +27,7 @@ final class RankedBody {
    * The order in which one pass takes the bodies of an id. Loads go as they began, so that each is
    * compared with the row that it would replace, and then come the bodies that no load ranks.
    */
-  static final Comparator<RankedBody> ADMISSION_ORDER =
+  public static final Comparator<RankedBody> ADMISSION_ORDER =
       Comparator.comparing(RankedBody::id)
           .thenComparing(Comparator.comparingLong(RankedBody::revision).reversed())
           .thenComparing(body -> body.rank() == 0)
@@ -40,11 +40,11 @@ final class RankedBody {
   private final Verdict verdict;
   private byte[] json;
 
-  RankedBody(byte[] row) {
+  public RankedBody(byte[] row) {
     this(row, Verdict.OPEN);
   }
 
-  RankedBody(byte[] row, Verdict verdict) {
+  public RankedBody(byte[] row, Verdict verdict) {
     this.verdict = verdict;
     this.row = row;
     mention = ShardLookup.mentionOf(row);
@@ -56,13 +56,13 @@ final class RankedBody {
     return new RankedBody(rowOf(mention));
   }
 
-  static byte[] rowOf(Mention mention) {
+  public static byte[] rowOf(Mention mention) {
     ByteWriter out = new ByteWriter();
     mention.writeTo(out);
     return out.toBytes();
   }
 
-  Mention mention() {
+  public Mention mention() {
     return mention;
   }
 
@@ -70,20 +70,20 @@ final class RankedBody {
     return verdict;
   }
 
-  String id() {
+  public String id() {
     return mention.id();
   }
 
-  long revision() {
+  public long revision() {
     return mention.revision();
   }
 
-  long load() {
+  public long load() {
     return mention.load();
   }
 
   /** Its place within its revision. */
-  long rank() {
+  public long rank() {
     return mention.revisioned() ? 0 : load();
   }
 
@@ -97,7 +97,7 @@ final class RankedBody {
   }
 
   /** Only {@link AdmitMentionsStage#asSubstitute} makes a body that is guarded, and of no load. */
-  boolean isSubstitute() {
+  public boolean isSubstitute() {
     return load() == 0 && mention.guarded();
   }
 
@@ -109,7 +109,7 @@ final class RankedBody {
   }
 
   /** The binary form, as it was sent. */
-  byte[] row() {
+  public byte[] row() {
     return row;
   }
 
@@ -133,7 +133,7 @@ final class RankedBody {
    * Whether the two differ at most in their load, in the layout of their JSON, and in whether the
    * source's name stands in front of the filing.
    */
-  boolean repeats(RankedBody other) {
+  public boolean repeats(RankedBody other) {
     return canonical.equals(other.canonical) || qualifies(other) || other.qualifies(this);
   }
 

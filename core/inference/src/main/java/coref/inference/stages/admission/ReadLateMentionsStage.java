@@ -6,7 +6,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage.PartialSketch;
 
 /**
  * Reads what has arrived while a {@link ReadMentionsStage} ran, and hands that stage's mail on,

@@ -46,7 +46,7 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
   }
 
   /** Keeps a body that differs from the winner, and has lost to it. */
-  void keep(RankedBody loser, RankedBody winner) {
+  public void keep(RankedBody loser, RankedBody winner) {
     if (loser.rank() > 0 && RankedBody.BY_VERSION.compare(loser, winner) < 0) {
       keepReplaced(loser);
     } else if (loser.revision() < winner.revision()) {
@@ -101,7 +101,7 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
     }
   }
 
-  boolean isSuperseded(RankedBody body) {
+  public boolean isSuperseded(RankedBody body) {
     byte[] ofRevision = shard.get(SUPERSEDED, revisionKey(body));
     return shard.get(SUPERSEDED, contentKey(SUPERSEDED, body)) != null
         || (ofRevision != null && body.repeats(new RankedBody(ofRevision)));
@@ -191,7 +191,7 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
     }
   }
 
-  void dropConflict(RankedBody body) {
+  public void dropConflict(RankedBody body) {
     long key = contentKey(CONFLICTS, body);
     if (shard.get(CONFLICTS, key) != null) {
       shard.delete(CONFLICTS, key);
@@ -199,7 +199,7 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
     }
   }
 
-  boolean isConflict(RankedBody body) {
+  public boolean isConflict(RankedBody body) {
     return shard.get(CONFLICTS, contentKey(CONFLICTS, body)) != null;
   }
 

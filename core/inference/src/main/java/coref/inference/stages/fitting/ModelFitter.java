@@ -6,7 +6,7 @@ import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
 import coref.inference.sampler.SamplerSettings;
-import coref.inference.stages.admission.DetectCommonValuesStage;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.SourceClassifier;

@@ -12,7 +12,7 @@ import coref.inference.context.CounterNames;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.QuarantineEntry;
-import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.quarantine.UpdateQuarantineStage;
 import coref.model.mentions.Mention;
 
 /** Counts what the record holds. Ordinary epochs keep these counts by adding their changes. */

@@ -9,7 +9,7 @@ import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.quarantine.UpdateQuarantineStage;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 

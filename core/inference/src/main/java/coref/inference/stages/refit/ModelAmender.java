@@ -7,7 +7,7 @@ import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
-import coref.inference.stages.admission.RecountCommonValues;
+import coref.inference.stages.commonvalues.RecountCommonValues;
 import coref.inference.stages.fitting.FindProlificEntitiesStage;
 import coref.model.CommonValues;
 import coref.model.Model;

@@ -14,7 +14,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
-import coref.inference.stages.admission.DetectCommonValuesStage;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage;
 import coref.inference.stages.fitting.CollectTrainingSampleStage;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.NewSourceDetector;

@@ -10,6 +10,8 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
+import coref.inference.stages.replay.PastVerdicts;
+import coref.inference.stages.replay.ResumedAdmission;
 import coref.model.mentions.Mention;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -84,7 +84,9 @@ public final class WaitingMentions {
                     .ifPresent(party -> ofFilings.put(party.filing(), Long.MIN_VALUE)));
     Consumer<Mention> raise =
         mention -> {
-          if (!mention.isWithdrawal() && !mention.isTombstone() && Presence.isKnownTo(ticket, mention.afterTicket(), Presence.numberOf(mention))) {
+          if (!mention.isWithdrawal()
+              && !mention.isTombstone()
+              && Presence.isKnownTo(ticket, mention.afterTicket(), Presence.numberOf(mention))) {
             PartyId.ofUnnumbered(mention)
                 .ifPresent(
                     party ->

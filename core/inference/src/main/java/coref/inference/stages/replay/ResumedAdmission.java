@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.replay;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.partitioningBy;
@@ -12,6 +12,12 @@ import coref.inference.schema.LossList;
 import coref.inference.schema.Presence.Cover;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.IdAdmission;
+import coref.inference.stages.admission.RankedBody;
+import coref.inference.stages.admission.SentBody;
+import coref.inference.stages.admission.UnresolvedBodies;
+import coref.inference.stages.admission.Verdict;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.commonvalues;
 
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +9,8 @@ import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Stage;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
+import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.admission.SentBody;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.commonvalues;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;

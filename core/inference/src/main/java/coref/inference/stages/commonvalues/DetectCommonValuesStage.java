@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.commonvalues;
 
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
@@ -37,8 +37,9 @@ import java.util.stream.Stream;
 /**
  * Finds the names, identifiers and contacts that far more entities have than the model believes,
  * such as a placeholder or an agent's number, before they cause false merges. {@link
- * ReadMentionsStage} sends a sample of their occurrences to each value's shard, where this stage
- * adds them to those of earlier epochs. It needs no shuffle of its own.
+ * coref.inference.stages.admission.ReadMentionsStage} sends a sample of their occurrences to each
+ * value's shard, where this stage adds them to those of earlier epochs. It needs no shuffle of its
+ * own.
  *
  * <p>Amending the model has each shard read its {@link coref.inference.blocking.ValueHolders}, and
  * in a very large corpus some value passes any fixed count every day. So a value is reported only
@@ -76,8 +77,8 @@ public record DetectCommonValuesStage(
   private static final int BATCHES_PER_DOUBLING = 32;
 
   /** What one shard has read of a value. */
-  record PartialSketch(long expected, ValueSketch sketch) {
-    static final Channel<PartialSketch> CHANNEL =
+  public record PartialSketch(long expected, ValueSketch sketch) {
+    public static final Channel<PartialSketch> CHANNEL =
         Channel.of(
             "value_sketches",
             (it, out) -> out.varint(it.expected).bytes(it.sketch.toBytes()),

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,10 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.RankedBody;
+import coref.inference.stages.admission.SentBody;
+import coref.inference.stages.admission.Verdict;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;

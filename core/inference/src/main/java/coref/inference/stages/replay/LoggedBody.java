@@ -1,9 +1,11 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.replay;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import coref.inference.schema.Presence;
+import coref.inference.stages.admission.RankedBody;
+import coref.inference.stages.admission.SentBody;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.replay;
 
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.replay;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -12,6 +12,10 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.RankedBody;
+import coref.inference.stages.admission.SentBody;
+import coref.inference.stages.admission.UnresolvedBodies;
+import coref.inference.stages.admission.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.commonvalues;
 
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -10,8 +10,8 @@ import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.admission.DetectCommonValuesStage.OccurrenceSender;
-import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage.OccurrenceSender;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage.PartialSketch;
 import coref.model.CommonValues;
 import coref.model.Model;
 import coref.model.ValueOccurrence;

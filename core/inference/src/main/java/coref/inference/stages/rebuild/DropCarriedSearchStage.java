@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.rebuild;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;

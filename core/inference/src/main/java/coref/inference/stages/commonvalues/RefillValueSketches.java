@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.commonvalues;
 
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -10,7 +10,7 @@ import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.admission.DetectCommonValuesStage.OccurrenceSender;
+import coref.inference.stages.commonvalues.DetectCommonValuesStage.OccurrenceSender;
 import coref.model.Model;
 import coref.model.ValueOccurrence;
 import coref.model.mentions.Mention;

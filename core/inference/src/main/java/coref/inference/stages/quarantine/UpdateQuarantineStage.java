@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.quarantine;
 
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
@@ -15,6 +15,7 @@ import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.model.Model;
 import coref.model.features.Features;
 import coref.model.mentions.Mention;
@@ -40,13 +41,13 @@ public record UpdateQuarantineStage(
   public static final String PENDING = "quarantine_pending";
 
   /** The ids of the mentions to quarantine. */
-  static final Channel<String> SUSPECTS = Channel.ofString("suspects");
+  public static final Channel<String> SUSPECTS = Channel.ofString("suspects");
 
   /**
    * A decision or an erasure that fails has its mentions quarantined. Such a decision is not
    * enforced, and such an erasure finds its mention alone.
    */
-  static void sendSuspect(String id, Exchange exchange) {
+  public static void sendSuspect(String id, Exchange exchange) {
     exchange.send(SUSPECTS, ShardLookup.keyOf(id), id);
   }
 
