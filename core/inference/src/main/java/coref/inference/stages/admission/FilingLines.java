@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Puts the parties that one pass has of a filing together as lines, and those in order. */
 final class FilingLines {
-  /** A replay follows the order of the first epochs, each of which numbered before it erased. */
+  /** A replay follows the order of the first epochs. */
   private static final Comparator<SentParty> BY_VERSION =
       Comparator.comparingLong(SentParty::epoch)
           .thenComparing(it -> it.body().isTombstone())
@@ -46,11 +46,21 @@ final class FilingLines {
     Map<SentParty, List<SentParty>> byVersion = new TreeMap<>(BY_VERSION);
     Stream.concat(parties.stream(), afterTheirLines(plain, parties))
         .forEach(party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
-    parties.stream()
-        .filter(party -> party.body().isTombstone())
-        .forEach(erased -> roster.expectErasure(erased.id().number()));
+    Map<Long, List<Integer>> erasuresByEpoch = new HashMap<>();
+    for (SentParty party : parties) {
+      if (party.body().isTombstone()) {
+        roster.expectErasure(party.id().number());
+        erasuresByEpoch
+            .computeIfAbsent(party.epoch(), absent -> new ArrayList<>())
+            .add(party.id().number());
+      }
+    }
+    // Version 0.4.0 numbered all lines of an epoch before it erased.
+    parties.stream().filter(SentParty::isPast).forEach(it -> erasuresByEpoch.remove(it.epoch()));
     byVersion.forEach(
         (first, version) -> {
+          Optional.ofNullable(erasuresByEpoch.remove(first.epoch()))
+              .ifPresent(numbers -> numbers.forEach(roster::eraseOnceStored));
           if (first.body().isTombstone()) {
             version.forEach(erased -> roster.erase(erased.id().number()));
           } else if (first.isPlain()) {

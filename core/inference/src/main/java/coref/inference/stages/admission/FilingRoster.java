@@ -47,6 +47,7 @@ final class FilingRoster {
 
   private final String filing;
   private final PartySlots slots = new PartySlots();
+  private final Set<Integer> erasedOnceStored = new HashSet<>();
   private final Set<Integer> erasedLater = new HashSet<>();
 
   /** The highest revision that was noted under {@link PartyId#EMPTY_LIST}. */
@@ -297,9 +298,23 @@ final class FilingRoster {
         .collect(toSet());
   }
 
+  /**
+   * Notes an erasure of the epoch whose lines follow. It may have come before any of them but the
+   * one that has brought the party.
+   */
+  void eraseOnceStored(int number) {
+    PartySlot slot = slots.get(number);
+    if (slot != null && (slot.body() != null || slot.erased() != null)) {
+      erase(number);
+    } else {
+      erasedOnceStored.add(number);
+    }
+  }
+
   /** Notes an erasure that admission will apply before the next line. */
   void erase(int number) {
     erasedLater.remove(number);
+    erasedOnceStored.remove(number);
     PartySlot slot = slots.get(number);
     if (slot == null || slot.erased() == null) {
       ErasedId erased =
@@ -316,6 +331,9 @@ final class FilingRoster {
         known == null
             ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, false, null)
             : known.with(numbered));
+    if (erasedOnceStored.contains(number)) {
+      erase(number);
+    }
   }
 
   private void note(long revision, Consumer<Mention> out) {

@@ -35,6 +35,8 @@ final class PartyMatching {
   private final String filing;
   private final PartySlots slots;
   private final boolean isWhole;
+  private final Set<Integer> absent;
+  private final boolean isPast;
   private final NavigableMap<Integer, Mention> unmatched;
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
   private final Set<Integer> taken = new HashSet<>();
@@ -56,6 +58,8 @@ final class PartyMatching {
     this.filing = filing;
     this.slots = slots;
     this.isWhole = isWhole;
+    this.absent = absent;
+    this.isPast = isPast;
     unmatched = new TreeMap<>(line);
     long revision = line.firstEntry().getValue().revision();
     // The first line of a filing may come in pieces, and may name a party twice.
@@ -74,11 +78,13 @@ final class PartyMatching {
     match(Index.CONTENT, PartySlots::contentOf, ANY);
     // An erased party that has not changed must not pass for a namesake that has.
     match(Index.FINGERPRINT, party -> PartyFingerprint.of(filing, party).bits(), ANY);
-    match(
-        Index.NAME,
-        PartySlots::nameOf,
-        (party, slot) ->
-            mayCorrect(party, slot) && !PartyComparison.areStrangers(party, slot.body()));
+    if (!isPast) {
+      match(
+          Index.NAME,
+          PartySlots::nameOf,
+          (party, slot) -> keepsAttributes(party, slot) && isCorrection(party, slot));
+    }
+    match(Index.NAME, PartySlots::nameOf, this::isCorrection);
     unmatched.putAll(furtherPieces);
     match(Index.ERASED_NAME, party -> PartyFingerprint.of(filing, party).nameBits(), ANY);
     furtherPieces.keySet().forEach(unmatched::remove);
@@ -91,7 +97,7 @@ final class PartyMatching {
     }
     if (isPast) {
       new PastErasureGuesses(filing, slots, line).addTo(numbers);
-    } else if (isWhole) {
+    } else {
       line.forEach(this::unpairIfStoredNamesakeIsMissing);
     }
     long accountedFor =
@@ -124,7 +130,7 @@ final class PartyMatching {
     if (number != null
         && slots.get(number).erased() != null
         && new Candidates(slots.find(Index.NAME, PartySlots.nameOf(party)))
-            .first(slot -> slot.isListed() && !PartyComparison.areStrangers(party, slot.body()))
+            .first(slot -> (slot.isListed() || isByNameAlone(party)) && !PartyComparison.areStrangers(party, slot.body()))
             .isPresent()) {
       numbers.remove(place);
     }
@@ -149,13 +155,40 @@ final class PartyMatching {
     return slot != null && slot.erased() != null && slot.fingerprint() == null;
   }
 
+  private boolean isByNameAlone(Mention party) {
+    return erasedByNameAlone.contains(PartyFingerprint.of(filing, party).nameBits());
+  }
+
+  private static boolean keepsAttributes(Mention party, PartySlot slot) {
+    return !slot.body().attrs().isEmpty()
+        && slot.body().attrs().entrySet().stream()
+            .allMatch(it -> it.getValue().equals(party.attrs().get(it.getKey())));
+  }
+
+  private boolean isCorrection(Mention party, PartySlot slot) {
+    return mayCorrect(party, slot) && !PartyComparison.areStrangers(party, slot.body());
+  }
+
   /**
    * Another body of the same revision is a conflict. Only a whole line can show that it has moved.
    */
   private boolean mayCorrect(Mention party, PartySlot slot) {
-    return isWhole
-        || slot.body().revision() != party.revision()
-        || slot.body().id().equals(party.id());
+    return (isWhole
+            || slot.body().revision() != party.revision()
+            || slot.body().id().equals(party.id()))
+        && (isPast || !hasErasedNamesakeInDoubt(slot.body()));
+  }
+
+  /** What looks like a correction of this body may then be the erased party's. */
+  private boolean hasErasedNamesakeInDoubt(Mention stored) {
+    if (slots.erased().isEmpty()) {
+      return false;
+    }
+    int name = PartyFingerprint.of(filing, stored).nameBits();
+    return erasedByNameAlone.contains(name)
+        || new Candidates(slots.find(Index.ERASED_NAME, name))
+            .first(erased -> !absent.contains(erased.number()))
+            .isPresent();
   }
 
   /** Pairs those that have one key and pass the test. Parties that have not moved choose first. */

@@ -106,11 +106,8 @@ public record ReadMentionsStage(
           // A log of format 5 may hold a second reading of a table's row, which is not stored.
           mention.without("coref:earlier").writeTo(body.clear());
           Optional<PartyId> party = PartyId.ofUnnumbered(mention);
-          // An erasure bears on the numbers of later lines, which a replay has in the same pass.
-          Optional<PartyId> toNumbering =
-              mention.isTombstone() && Verdict.epochIn(epoch) > 0
-                  ? PartyId.parse(mention.id())
-                  : party;
+          // An erasure bears on the numbers that the pass's lines get.
+          Optional<PartyId> toNumbering = mention.isTombstone() ? PartyId.parse(mention.id()) : party;
           if (toNumbering.isPresent()) {
             counters.add(PARTIES, 1);
             exchange.send(

@@ -6,7 +6,7 @@ import coref.model.mentions.PartyId;
 
 /**
  * An unnumbered party, as {@link PartyNumbering} receives it. It may also be a plain mention that
- * brings one of the filing's numbers, or in a replay the tombstone of a numbered party.
+ * brings one of the filing's numbers, or the tombstone of a numbered party.
  *
  * @param turn the revision with whose lines it is taken
  */

@@ -249,6 +249,40 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void anErasedPartyDoesNotPassForACorrectionOfItsNamesake() {
+    admit(line(0, "Jo Day@Hull", "Jo Day@Leeds"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(1, "Jo Day@Leeds, UK", "Jo Day@Hull, UK"));
+
+    assertThat(rowsOf(InferenceTables.MENTIONS).toString()).doesNotContain("Hull");
+    assertThat(withheld()).containsExactly("[1,2]");
+  }
+
+  @Test
+  void namesakesThatMoveAndGainAFieldKeepTheirNumbers() {
+    admit(line(0, "Jo Day@Hull", "Jo Day@Leeds"));
+    admit(line(1, "Jo Day@Leeds/1980", "Jo Day@Hull/1950"));
+
+    assertThat(rowsOf(InferenceTables.MENTIONS))
+        .anyMatch(it -> it.id().equals("f#1") && it.attrs().containsValue("Hull") && it.revision() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anErasureBearsOnTheLinesOfItsOwnPass(int earlierPasses) {
+    List<List<Mention>> sent =
+        List.of(
+            line(0, "Ann Lee", "Eve Roy"),
+            List.of(Mention.tombstone("f#2")),
+            line(1, "Ann Lee", "Eve Vanderstraaten"));
+    sent.subList(0, earlierPasses).forEach(this::admit);
+    admit(sent.stream().skip(earlierPasses).flatMap(List::stream).toList());
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee"));
+    assertThat(withheld()).containsExactly("[2]");
+  }
+
+  @Test
   void twoLinesOfOneRevisionAreNotMixed() {
     admit(line(0, "Ann Lee", "Bob Day"));
     admit(
