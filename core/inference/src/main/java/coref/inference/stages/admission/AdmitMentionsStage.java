@@ -22,6 +22,7 @@ import coref.inference.stages.admission.Command.Erase;
 import coref.inference.stages.admission.Command.Send;
 import coref.inference.stages.admission.Command.Withdraw;
 import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.filings.FilingRoster;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Collection;

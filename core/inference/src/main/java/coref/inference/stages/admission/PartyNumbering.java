@@ -14,6 +14,12 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.commonvalues.DetectCommonValuesStage;
 import coref.inference.stages.quarantine.UpdateQuarantineStage;
+import coref.inference.stages.filings.FilingLines;
+import coref.inference.stages.filings.FilingRoster;
+import coref.inference.stages.filings.NumberNotes;
+import coref.inference.stages.filings.NumberSearch;
+import coref.inference.stages.filings.PartySlot;
+import coref.inference.stages.filings.SentParty;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -84,6 +90,16 @@ final class PartyNumbering {
         new SentBody(epoch, RankedBody.rowOf(numbered)));
   }
 
+  private static SentParty partyOf(SentBody sent, boolean isPlain) {
+    return SentParty.of(
+        sent.epoch(), sent.body(), isPlain, !isPlain && sent.verdict() != Verdict.OPEN);
+  }
+
+  private static SentBody messageOf(SentParty party) {
+    return new SentBody(
+        party.epoch(), party.row(), party.isPast() ? Verdict.CORRECTION : Verdict.OPEN);
+  }
+
   /** To the key of its filing. */
   private record FoundSlot(String filing, PartySlot slot) {
     static final Channel<PartyId> REQUESTS =
@@ -130,7 +146,7 @@ final class PartyNumbering {
           SentBody.PARTIES,
           (key, sent) ->
               sent.stream()
-                  .map(one -> SentParty.of(one, /* isPlain= */ false))
+                  .map(one -> partyOf(one, /* isPlain= */ false))
                   .collect(groupingBy(party -> party.id().filing(), TreeMap::new, toList()))
                   .forEach(
                       (filing, parties) -> {
@@ -161,7 +177,7 @@ final class PartyNumbering {
       exchange.forEach(
           SentBody.PLAIN_PARTIES,
           (key, sent) -> {
-            SentParty party = SentParty.of(sent, /* isPlain= */ true);
+            SentParty party = partyOf(sent, /* isPlain= */ true);
             findings.get(party.id().filing()).plain.add(party);
             exchange.budget().reserve(SLOT_BYTES);
           });
@@ -180,7 +196,10 @@ final class PartyNumbering {
       int[] numbers = found.search.next(parties, found.slots, found.plain);
       if (numbers.length == 0) {
         FilingLines.number(
-            new FilingRoster(filing, found.slots),
+            new FilingRoster(
+                filing,
+                found.slots,
+                (one, other) -> RankedBody.of(one).beats(RankedBody.of(other))),
             parties,
             found.plain,
             (mention, epoch) -> send(mention, epoch, exchange));
@@ -189,8 +208,8 @@ final class PartyNumbering {
       counters.add(UNFINISHED, 1);
       long key = ShardLookup.keyOf(filing);
       exchange.send(Asked.CHANNEL, key, new Asked(filing, found.search));
-      parties.forEach(it -> exchange.send(SentBody.PARTIES, key, it.sent()));
-      found.plain.forEach(it -> exchange.send(SentBody.PLAIN_PARTIES, key, it.sent()));
+      parties.forEach(it -> exchange.send(SentBody.PARTIES, key, messageOf(it)));
+      found.plain.forEach(it -> exchange.send(SentBody.PLAIN_PARTIES, key, messageOf(it)));
       found.slots.forEach(it -> exchange.send(FoundSlot.CHANNEL, key, new FoundSlot(filing, it)));
       for (int number : numbers) {
         PartyId id = new PartyId(filing, number);

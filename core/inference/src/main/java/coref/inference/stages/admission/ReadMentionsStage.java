@@ -14,6 +14,7 @@ import coref.inference.stages.commonvalues.DetectCommonValuesStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
 import coref.inference.stages.quarantine.UpdateQuarantineStage;
+import coref.inference.stages.filings.NumberNotes;
 import coref.model.mentions.PartyId;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -96,7 +97,8 @@ public record ReadMentionsStage(
     long[] read = {0};
     DetectCommonValuesStage.OccurrenceSender uses =
         modelToCheck == null ? null : modelToCheck.sender();
-    NumberNotes.Sender notes = new NumberNotes.Sender(exchange);
+    NumberNotes.Sender notes =
+        new NumberNotes.Sender(note -> PartyNumbering.send(note, 0, exchange));
     Consumer<PartyId> offerNote = notes::offer;
     input.readWithEpochs(
         shard.index(),
@@ -107,7 +109,8 @@ public record ReadMentionsStage(
           mention.without("coref:earlier").writeTo(body.clear());
           Optional<PartyId> party = PartyId.ofUnnumbered(mention);
           // An erasure bears on the numbers that the pass's lines get.
-          Optional<PartyId> toNumbering = mention.isTombstone() ? PartyId.parse(mention.id()) : party;
+          Optional<PartyId> toNumbering =
+              mention.isTombstone() ? PartyId.parse(mention.id()) : party;
           if (toNumbering.isPresent()) {
             counters.add(PARTIES, 1);
             exchange.send(

@@ -15,7 +15,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
-import coref.inference.stages.admission.NumberNotes;
+import coref.inference.stages.filings.NumberNotes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.util.List;

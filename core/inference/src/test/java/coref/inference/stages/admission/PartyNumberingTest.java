@@ -12,6 +12,10 @@ import coref.inference.schema.ErasedId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.filings.FilingRoster;
+import coref.inference.stages.filings.NumberNotes;
+import coref.inference.stages.filings.NumberSearch;
+import coref.inference.stages.filings.PartySlot;
 import coref.inference.stages.rebuild.NoteFilingGaps;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -264,7 +269,8 @@ final class PartyNumberingTest {
     admit(line(1, "Jo Day@Leeds/1980", "Jo Day@Hull/1950"));
 
     assertThat(rowsOf(InferenceTables.MENTIONS))
-        .anyMatch(it -> it.id().equals("f#1") && it.attrs().containsValue("Hull") && it.revision() == 1);
+        .anyMatch(
+            it -> it.id().equals("f#1") && it.attrs().containsValue("Hull") && it.revision() == 1);
   }
 
   @ParameterizedTest
@@ -333,7 +339,7 @@ final class PartyNumberingTest {
       PartyId party = new PartyId("f", number);
       Map<Integer, PartySlot> stored = new TreeMap<>();
       stored.put(number, new PartySlot(number, null, 0, false, null));
-      for (Mention note : NumberNotes.ofGap(party, 0)) {
+      for (Mention note : NumberNotes.ofGaps("f", new TreeSet<>(stored.keySet()))) {
         PartyId node = NumberNotes.idOf(note).orElseThrow();
         stored.put(node.number(), PartySlot.ofNote(node, note));
       }
@@ -352,7 +358,7 @@ final class PartyNumberingTest {
 
   @Test
   void aLineSendsNothingToPartiesThatHaveLeftBefore() {
-    FilingRoster roster = new FilingRoster("f", List.of());
+    FilingRoster roster = new FilingRoster("f", List.of(), (one, other) -> false);
     for (int revision = 1; revision <= 300; revision++) {
       List<Mention> parties =
           line(
@@ -592,7 +598,7 @@ final class PartyNumberingTest {
 
   @Test
   void aNoteDoesNotWithdrawAMentionThatHasItsId() {
-    String id = new PartyId("f", NumberNotes.ROOT).format();
+    String id = new PartyId("f", -1).format();
     admit(List.of(plain("Ann Lee", id), plain("Bob Day", "f#22")));
 
     long key = ShardLookup.keyOf(id);

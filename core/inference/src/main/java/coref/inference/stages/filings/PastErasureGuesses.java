@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
 import coref.inference.schema.PartyFingerprint;
 import coref.model.corrections.PartyComparison;

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
 import static java.util.stream.Collectors.toSet;
 
@@ -6,7 +6,7 @@ import coref.inference.schema.BodyFingerprint;
 import coref.inference.schema.ConflictCause;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
-import coref.inference.stages.admission.PartySlots.Index;
+import coref.inference.stages.filings.PartySlots.Index;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import coref.model.mentions.WithheldParties;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -38,14 +39,15 @@ import java.util.function.Consumer;
  * <p>A piece of a line may add and correct parties, but withdraws none. The work for a line grows
  * with that line and with the parties that it withdraws. See journal/parties-of-a-filing.md.
  */
-final class FilingRoster {
+public final class FilingRoster {
   /**
    * The further field of a withdrawal that makes its mention a conflict too. It has the {@link
    * BodyFingerprint} of the body that was sent in its place.
    */
-  static final String REPLACED_BY = "replaced_by";
+  public static final String REPLACED_BY = "replaced_by";
 
   private final String filing;
+  private final BiPredicate<Mention, Mention> beats;
   private final PartySlots slots = new PartySlots();
   private final Set<Integer> erasedOnceStored = new HashSet<>();
   private final Set<Integer> erasedLater = new HashSet<>();
@@ -56,7 +58,12 @@ final class FilingRoster {
   /** All numbers below this one are in use. */
   private int lowestUnused = 1;
 
-  FilingRoster(String filing, Collection<PartySlot> inUse) {
+  /**
+   * @param beats whether admission ranks one body above another of its revision
+   */
+  public FilingRoster(
+      String filing, Collection<PartySlot> inUse, BiPredicate<Mention, Mention> beats) {
+    this.beats = beats;
     this.filing = filing;
     for (PartySlot slot : inUse) {
       if (slot.number() == PartyId.EMPTY_LIST) {
@@ -73,7 +80,7 @@ final class FilingRoster {
    * @param line parties of one revision, by their places. It may be only a piece of a line
    * @param isPast whether it is replayed, and version 0.4.0 has numbered it
    */
-  void add(NavigableMap<Integer, Mention> line, boolean isPast, Consumer<Mention> out) {
+  public void add(NavigableMap<Integer, Mention> line, boolean isPast, Consumer<Mention> out) {
     Mention first = line.firstEntry().getValue();
     if (PartyId.isEmptyList(first)) {
       slots.listedBefore(first.revision()).forEach(it -> omit(it, first.revision(), null, out));
@@ -330,7 +337,7 @@ final class FilingRoster {
     slots.put(
         known == null
             ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, false, null)
-            : known.with(numbered));
+            : known.with(numbered, beats));
     if (erasedOnceStored.contains(number)) {
       erase(number);
     }

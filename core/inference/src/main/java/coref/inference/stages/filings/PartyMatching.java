@@ -1,8 +1,8 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.PartyFingerprint;
-import coref.inference.stages.admission.PartySlots.Index;
+import coref.inference.stages.filings.PartySlots.Index;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -130,7 +130,10 @@ final class PartyMatching {
     if (number != null
         && slots.get(number).erased() != null
         && new Candidates(slots.find(Index.NAME, PartySlots.nameOf(party)))
-            .first(slot -> (slot.isListed() || isByNameAlone(party)) && !PartyComparison.areStrangers(party, slot.body()))
+            .first(
+                slot ->
+                    (slot.isListed() || isByNameAlone(party))
+                        && !PartyComparison.areStrangers(party, slot.body()))
             .isPresent()) {
       numbers.remove(place);
     }

@@ -1,7 +1,7 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
-import static coref.inference.stages.admission.NumberNotes.ALWAYS_ASKED;
-import static coref.inference.stages.admission.NumberNotes.ASKED_AHEAD;
+import static coref.inference.stages.filings.NumberNotes.ALWAYS_ASKED;
+import static coref.inference.stages.filings.NumberNotes.ASKED_AHEAD;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * asked for twice, and how many are asked for depends on how many are in use, not on how high they
  * are.
  */
-final class NumberSearch {
+public final class NumberSearch {
   /** A run that goes on is followed so many times as far as it has come. */
   private static final int GROWTH = 3;
 
@@ -26,7 +26,7 @@ final class NumberSearch {
   private int[] asked = {};
 
   /** The numbers for the next round, which then count as asked. None if all slots are known. */
-  int[] next(List<SentParty> parties, List<PartySlot> found, List<SentParty> plain) {
+  public int[] next(List<SentParty> parties, List<PartySlot> found, List<SentParty> plain) {
     IntSet wanted = new IntOpenHashSet();
     IntConsumer want =
         number -> {
@@ -72,18 +72,18 @@ final class NumberSearch {
   }
 
   /** About what it takes in memory. */
-  long bytes() {
+  public long bytes() {
     return 128 + (long) Integer.BYTES * asked.length;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(asked.length);
     for (int i = 0; i < asked.length; i++) {
       out.signed((long) asked[i] - (i == 0 ? 0 : asked[i - 1]));
     }
   }
 
-  static NumberSearch readFrom(ByteReader in) {
+  public static NumberSearch readFrom(ByteReader in) {
     NumberSearch search = new NumberSearch();
     search.asked = new int[in.count()];
     for (int i = 0; i < search.asked.length; i++) {

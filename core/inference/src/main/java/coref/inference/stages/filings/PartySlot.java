@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -9,6 +9,7 @@ import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * A number that is in use in a filing.
@@ -18,9 +19,10 @@ import java.util.Optional;
  * @param isWithdrawn whether it was so when the pass began, by a revision or by a request
  * @param erased null unless the party is erased
  */
-record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, ErasedId erased) {
+public record PartySlot(
+    int number, Mention body, long firstKept, boolean isWithdrawn, ErasedId erased) {
 
-  static Optional<PartySlot> find(PartyId id, String storedId, ShardLookup lookup) {
+  public static Optional<PartySlot> find(PartyId id, String storedId, ShardLookup lookup) {
     long handle = lookup.handleOf(storedId);
     if (lookup.isErased(handle)) {
       ErasedId erased = ErasedId.at(lookup.rows(), handle);
@@ -37,7 +39,7 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
   }
 
   /** For one of the {@link NumberNotes} that is not stored yet. */
-  static PartySlot ofNote(PartyId id, Mention note) {
+  public static PartySlot ofNote(PartyId id, Mention note) {
     return new PartySlot(id.number(), null, note.revision() + 1, false, null);
   }
 
@@ -56,7 +58,7 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
   }
 
   /** After a body has been sent to it. */
-  PartySlot with(Mention sent) {
+  PartySlot with(Mention sent, BiPredicate<Mention, Mention> beats) {
     if (erased != null) {
       return new PartySlot(number, null, firstKept, false, erased.named(sent));
     }
@@ -66,12 +68,11 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
     if (body == null || body.revision() < sent.revision()) {
       return new PartySlot(number, sent, firstKept, false, erased);
     }
-    boolean wins =
-        !sent.guarded() && !sent.equals(body) && RankedBody.of(sent).beats(RankedBody.of(body));
+    boolean wins = !sent.guarded() && !sent.equals(body) && beats.test(sent, body);
     return wins ? new PartySlot(number, sent, firstKept, isWithdrawn, erased) : this;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.signed(number).signed(firstKept).bytes(erased == null ? new byte[0] : erased.toRow());
     out.varint(isWithdrawn ? 1 : 0).varint(body == null ? 0 : 1);
     if (body != null) {
@@ -79,7 +80,7 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
     }
   }
 
-  static PartySlot readFrom(ByteReader in) {
+  public static PartySlot readFrom(ByteReader in) {
     int number = (int) in.signed();
     long firstKept = in.signed();
     byte[] row = in.bytes();

@@ -1,4 +1,4 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
 import coref.model.mentions.FilingBoundaries;
 import coref.model.mentions.Mention;
@@ -19,7 +19,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** Puts the parties that one pass has of a filing together as lines, and those in order. */
-final class FilingLines {
+public final class FilingLines {
   /** A replay follows the order of the first epochs. */
   private static final Comparator<SentParty> BY_VERSION =
       Comparator.comparingLong(SentParty::epoch)
@@ -30,7 +30,7 @@ final class FilingLines {
           .thenComparingInt(it -> it.isPlain() ? 0 : -PartyId.markOf(it.body()));
 
   private static final Comparator<SentParty> BY_BYTES =
-      Comparator.comparing(it -> it.sent().body(), Arrays::compareUnsigned);
+      Comparator.comparing(SentParty::row, Arrays::compareUnsigned);
 
   private FilingLines() {}
 
@@ -38,7 +38,7 @@ final class FilingLines {
    * @param parties in the order in which they were read
    * @param out takes what is to be admitted, with its epoch
    */
-  static void number(
+  public static void number(
       FilingRoster roster,
       List<SentParty> parties,
       List<SentParty> plain,

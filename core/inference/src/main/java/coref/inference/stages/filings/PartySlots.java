@@ -1,5 +1,6 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
+import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.PartyFingerprint;
 import coref.inference.schema.Withdrawal;
@@ -200,7 +201,9 @@ final class PartySlots {
     own.keySet().removeIf(key -> key.equals(FilingJson.OTHER_FIELDS) || Mention.isDateField(key));
     Mention content =
         new Mention("", null, body.type(), body.name(), body.attrs(), body.context(), 0, own);
-    return Hashes.of(RankedBody.rowOf(MentionJson.withoutLayout(content)));
+    ByteWriter row = new ByteWriter();
+    MentionJson.withoutLayout(content).writeTo(row);
+    return Hashes.of(row.toBytes());
   }
 
   static long nameOf(Mention body) {

@@ -1,6 +1,5 @@
-package coref.inference.stages.admission;
+package coref.inference.stages.filings;
 
-import coref.dataflow.Exchange;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -87,7 +87,7 @@ public final class NumberNotes {
   }
 
   /** The node, if the withdrawal is a note. */
-  static Optional<PartyId> idOf(Mention withdrawal) {
+  public static Optional<PartyId> idOf(Mention withdrawal) {
     Matcher id = ID.matcher(withdrawal.id());
     return withdrawal.ticket() == Mention.LAST_TICKET && id.matches()
         ? Optional.of(
@@ -127,25 +127,25 @@ public final class NumberNotes {
   }
 
   /** Sends the notes for the numbers that a task's plain mentions bring, mostly one for a node. */
-  static final class Sender {
+  public static final class Sender {
     private static final int MAX_NODES = 4096;
 
     private final Map<PartyId, Integer> highest = new LinkedHashMap<>();
-    private final Exchange exchange;
+    private final Consumer<Mention> out;
 
-    Sender(Exchange exchange) {
-      this.exchange = exchange;
+    public Sender(Consumer<Mention> out) {
+      this.out = out;
     }
 
-    void offer(PartyId party) {
+    public void offer(PartyId party) {
       nodesAbove(party).forEach(node -> highest.merge(node, party.number(), Math::max));
       if (highest.size() >= MAX_NODES) {
         flush();
       }
     }
 
-    void flush() {
-      highest.forEach((node, number) -> PartyNumbering.send(note(node, number), 0, exchange));
+    public void flush() {
+      highest.forEach((node, number) -> out.accept(note(node, number)));
       highest.clear();
     }
   }
