@@ -32,7 +32,14 @@ The source used to be listed after all files were read, so whatever a feed had a
 | Each part judges for itself | Each would read all files and list the whole source |
 | The parts share the snapshot, and send at once | After a refusal their rows would be stored, and would disarm the guard for the next run |
 
-The snapshot is the first that holds all that was acknowledged before the command. Its cut can be up to an epoch later, and what arrives until then counts as earlier. An exact moment would need an order between the log's streams.
+**What is left:** the snapshot is the first that holds all that was acknowledged before the command. Its cut comes when the running epoch has ended, and what arrives until then is withdrawn too (`busy-replace-withdraws-what-a-feed-adds`). We weighed these on paper:
+
+| option | |
+| --- | --- |
+| Keep whatever came after the last snapshot | Rows that were acknowledged before the command would outlast it |
+| End the next cut at the sealed streams | A cut has to hold all that was acknowledged before it |
+| Read the ids from the later streams | They are trimmed at the publication, and one gateway might have to read a whole day |
+| Let each stream carry the last ticket from when it was opened | The fence seals all streams, so that is exact, and costs no request anything. Admission would keep the number as it does a correction's. It is the one to build, and would also mend `late-withdrawal-takes-a-first-body` if each withdrawal's ticket sealed the streams |
 
 ## A late request of a killed replacement
 

@@ -139,7 +139,7 @@ final class FileIngest {
 
   /** No part sends a row before the one with the first share has checked all files, and planned. */
   private void beginReplacement(IngestProgress progress) throws IOException, InterruptedException {
-    String id = part == null ? null : part.idOfAllRows();
+    String id = part == null ? null : part.beginReplacement();
     if (!replaces()) {
       progress.setActivity("waiting for part %d to check the files".formatted(part.firstShare()));
       OptionalLong planned = part.awaitPlan();

@@ -139,8 +139,16 @@ final class InputPart implements AutoCloseable {
     return allFiles;
   }
 
+  /** Gives the {@link #idOfAllRows}. From now on no run counts that had ended before this one. */
+  String beginReplacement() {
+    if (listings != null) {
+      listings.distrustEarlierRuns();
+    }
+    return idOfAllRows();
+  }
+
   /** The same for all runs that make the same rows of the input, and for no other. */
-  String idOfAllRows() {
+  private String idOfAllRows() {
     return idOfAllRows.get();
   }
 

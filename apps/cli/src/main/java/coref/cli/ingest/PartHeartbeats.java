@@ -4,7 +4,9 @@ import coref.client.CorefClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -36,6 +38,9 @@ final class PartHeartbeats implements AutoCloseable {
 
   /** Keeps a heartbeat from overtaking a change of {@link #isWaiting}. */
   private final Object noting = new Object();
+
+  /** If set, only the runs count that were seen to be alive during this one. Else null. */
+  private Set<String> witnessed;
 
   private boolean isWaiting;
   private long beats;
@@ -101,6 +106,9 @@ final class PartHeartbeats implements AutoCloseable {
           Matcher parts = VALUE.matcher(value);
           if (noted.startsWith(KEY_PREFIX) && parts.matches()) {
             Heartbeat last = latest.get(parts.group(1));
+            if (witnessed != null && (last == null || !last.value.equals(parts.group(2)))) {
+              witnessed.add(parts.group(1));
+            }
             seen.put(
                 parts.group(1),
                 last != null && last.value.equals(parts.group(2))
@@ -111,17 +119,31 @@ final class PartHeartbeats implements AutoCloseable {
     latest = seen;
   }
 
+  /** For a replacement: another may have undone what an earlier run has sent or planned. */
+  synchronized void distrustEarlierRuns() {
+    witnessed = new HashSet<>();
+  }
+
+  synchronized boolean isTrusted(String otherRun) {
+    return witnessed == null || witnessed.contains(otherRun);
+  }
+
   synchronized boolean isDead(String otherRun) {
     Heartbeat last = latest.get(otherRun);
-    return last == null
-        || (!last.value.equals(FINISHED)
-            && System.nanoTime() - last.seenAt > MISSED_BEFORE_DEAD * interval.toNanos());
+    if (last == null) {
+      return true;
+    }
+    return last.value.equals(FINISHED)
+        ? !isTrusted(otherRun)
+        : System.nanoTime() - last.seenAt > MISSED_BEFORE_DEAD * interval.toNanos();
   }
 
   /** Whether all that the run has undertaken is acknowledged. */
   synchronized boolean hasSentAll(String otherRun) {
     Heartbeat last = latest.get(otherRun);
-    return last != null && (last.value.equals(FINISHED) || last.value.startsWith(WAITING));
+    return last != null
+        && isTrusted(otherRun)
+        && (last.value.equals(FINISHED) || last.value.startsWith(WAITING));
   }
 
   /** Notes that all that this run undertook is acknowledged. */

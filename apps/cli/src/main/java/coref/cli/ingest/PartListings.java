@@ -247,6 +247,10 @@ final class PartListings implements AutoCloseable {
     }
   }
 
+  void distrustEarlierRuns() {
+    heartbeats.distrustEarlierRuns();
+  }
+
   /** See {@link InputPart#notePlan}. */
   void notePlan(String replacement, OptionalLong epoch) throws IOException, InterruptedException {
     String verdict = epoch.isPresent() ? Long.toString(epoch.getAsLong()) : REFUSED;
@@ -264,7 +268,7 @@ final class PartListings implements AutoCloseable {
       read(notes);
       for (String run : senders.get(first)) {
         String verdict = notes.getOrDefault(keyOfPlan(replacement, run), REFUSED);
-        if (!verdict.equals(REFUSED)) {
+        if (!verdict.equals(REFUSED) && heartbeats.isTrusted(run)) {
           return OptionalLong.of(Long.parseLong(verdict));
         }
       }
