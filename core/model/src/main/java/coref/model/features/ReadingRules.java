@@ -22,6 +22,8 @@ import java.util.TreeSet;
  *     IdentifierParser kind} of the identifiers under it
  * @param codesNeedNoDigit whether many values of {@code identifier} have only letters
  * @param placeholderNames those that stand for nobody, by their {@link ParsedName#hash}
+ * @param skipsPeriods whether a period of birth is no date. A model of format 37 reads its first
+ *     year
  */
 public record ReadingRules(
     DateLayout dates,
@@ -30,7 +32,8 @@ public record ReadingRules(
     boolean codesNeedNoDigit,
     NameEndings nameEndings,
     FeedDateOrders feedOrders,
-    Set<Long> placeholderNames) {
+    Set<Long> placeholderNames,
+    boolean skipsPeriods) {
   /** The key that always holds identifiers, of the main kind. */
   public static final String IDENTIFIER = "identifier";
 
@@ -43,13 +46,15 @@ public record ReadingRules(
           false,
           NameEndings.NONE,
           FeedDateOrders.NONE,
-          Set.of());
+          Set.of(),
+          true);
 
   // The flags in its bytes.
   private static final int CODES_NEED_NO_DIGIT = 1;
   private static final int HAS_ENDINGS = 2;
   private static final int HAS_FEED_ORDERS = 4;
   private static final int HAS_PLACEHOLDER_NAMES = 8;
+  private static final int SKIPS_PERIODS = 16;
 
   /** What registers enter when a date is not known, and the day 0 of Excel and of SQL Server. */
   private static final Set<String> USUAL_PLACEHOLDERS =
@@ -59,7 +64,7 @@ public record ReadingRules(
    * As {@link DateLayout#paddedDigits}. Null if it cannot be read, or is a placeholder or a period.
    */
   String birthDate(String text, Mention mention) {
-    return DatePeriod.isPeriod(text)
+    return skipsPeriods && DatePeriod.isPeriod(text)
         ? null
         : unlessPlaceholder(feedOrders.layoutOf(mention, dates).paddedDigits(text));
   }
@@ -110,7 +115,8 @@ public record ReadingRules(
         (codesNeedNoDigit ? CODES_NEED_NO_DIGIT : 0)
             | (endings.isEmpty() ? 0 : HAS_ENDINGS)
             | (feedOrders.isEmpty() ? 0 : HAS_FEED_ORDERS)
-            | (placeholderNames.isEmpty() ? 0 : HAS_PLACEHOLDER_NAMES));
+            | (placeholderNames.isEmpty() ? 0 : HAS_PLACEHOLDER_NAMES)
+            | (skipsPeriods ? SKIPS_PERIODS : 0));
     if (!endings.isEmpty()) {
       out.varint(endings.size());
       endings.forEach(out::string);
@@ -152,6 +158,7 @@ public record ReadingRules(
         (flags & CODES_NEED_NO_DIGIT) != 0,
         new NameEndings(endings),
         feedOrders,
-        names);
+        names,
+        (flags & SKIPS_PERIODS) != 0);
   }
 }

@@ -122,6 +122,7 @@ public final class ReadingRulesEstimator {
         words > MAX_FILLER_WORDS && 4 * words > codes.size(),
         endings,
         FeedDateOrders.infer(layout, datesByFeed),
-        names.placeholders(person, identifierKinds.keySet()));
+        names.placeholders(person, identifierKinds.keySet()),
+        /* skipsPeriods= */ true);
   }
 }
