@@ -1,0 +1,75 @@
+# Crowds of strangers
+
+**The problem.** The run on 500 nodes had one entity of 1,760 people. The testers then made entities of 150 to 4,000 strangers from small inputs. `verify` passed, since the model preferred them, and F1 hardly moved.
+The cause was always of one kind: evidence is priced by a sample, and then added up as if its parts were independent.
+
+So we asked of each factor what a stranger gains from an entity of 10, 1,000 and 100,000 strangers (`CrowdsTest`). It was written after the first fixes, and found the faults marked * below.
+
+## What each change gives
+
+Each row is the model without that one change, against the model with all. Figures are B-cubed F1, and the most true entities in one entity, from one run each.
+
+| change | what it gains | elsewhere |
+| --- | --- | --- |
+| compound names, and a middle name's origin | 200 people in one, to 3 | ofac .8615 to .8609 |
+| repeats that chance explains | 3,961 to 6; F1 .831 to .940 | aminer .8944 to .8930 |
+| phrases | standard wording: 156 to 6; `text` with a hot name: 11 to 6 | aminer .8916 to .8930, its long texts .9420 to .9466 |
+| no pairs of short texts among over 50 namesakes | `text` with a hot name: 48 to 6; F1 .911 to .933 | aminer is the same |
+| a higher chance level among many namesakes | aminer's long texts .9414 to .9466 | aminer is the same |
+| contacts counted by their bearers | namesakes at a new address: 215 to 7; one office: 57 to 1 | fec .9382 to .9386, ofac the same |
+| a floor for the cost of unrelated names | one office, before it is counted: 23 to 5 | ofac .8631 to .8617, historical .9743 to .9738 |
+| an agent's address as one value, and a firm named after its owner | `ordinary`, a million with a hot name: 44 to 9 | not measured apart |
+| identifiers counted by birth dates too | `news`, a million with a hot name: 3,467 to 31 | |
+| "abd" always, rare compounds, origin, and the Arabic script | the "Abd" slice: 2,398 to 33; F1 .815 to .876 | not measured apart |
+
+## All together
+
+| | before | now |
+| --- | --- | --- |
+| aminer_authors | .8898 | .8890 |
+| its long texts | .9452 | .9455 |
+| five of its names | .8060, with 59 people in one | .8824, with 8 |
+| fec_committees | .9377 | .9386 |
+| historical_50k | .9743 | .9738 |
+| ofac_sanctions | .8631 | .8609 |
+| patstat_companies | .9156 | .9156 |
+| tagged Reuters news | .9509 | .9507 |
+| febrl3 | .9998 | .9998 |
+
+No variant of `bench/accuracy` that we ran lost over .003. The nearest are a few days of Reuters (.950 to .9475) and aminer as two sources (.8688 to .8672).
+
+A million generated mentions, with one name on 30% (seed 7), have at most these true entities in one entity. They were measured on builds between the first and the last change.
+
+| `ordinary` | `text` | `skewed` | `mixed` | `households` | `identifiers` | `series` | `news` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9 | 11 | 13 | 11 | 13 | 9 | 9 | **31** |
+
+The largest entity of `skewed` has 99,542 mentions, where a tenth of the million is planted.
+The "Abd" slice is the 1.98 million mentions of those family names among 1.5 billion, under a model that was made for all. Its worst entity has 33 people; the testers had 1,109 with the old model. Precision is .926 and recall .831, for their .669 and .778.
+
+**The cost.** COST Each mention's summary has two or three more bytes if its name is ambiguous. The table of holders has six more bytes for each contact, and a quarter of the mentions add a sketch for each. Neither was measured on a cluster.
+
+## What lost, and our wrong guesses
+
+- **Counting an entity's distinct values,** as the testers' patch did. Typos give a giant as many as a crowd has, and in their run the slice's largest entity fell from 6,777 mentions to 3,400. Entropy weighs values by their repeats, and that entity has 6,500.
+- **Logs in steps of 1/64.** Times the repeats of 100,000 mentions, one step was worth thousands of nats, and one stranger in seven gained by it.*
+- **Lists and texts were at first nearly exempt,** for the sake of prolific authors. A stranger then gained from a crowd of a thousand.* They are now judged as single values from some hundreds of namesakes on.
+- **We guessed that phrases would mend the addresses in texts.** Pairs of words made it worse: 471 people for 136, and aminer lost .007. Runs of three words with a higher chance level still left 81. What remained was a town or a street, which had counted as a token already and then once for each pair.
+- **No topics for a mention with an address,** the testers' patch, was not taken. It does nothing for notices that have only text.
+- **A floor of a half** for unrelated names cost ofac .0034 in the testers' run. We took a fifth.
+- **The compound names of the sample alone** mended "Abdel Rahman", and left 2,398 "Fatma Abdel Aziz" in one entity.
+- **An initial as half of a compound** cost two sources of authors .004: an initial that recurs is that of one much named person.
+- **The fit took all bearers of a name for one person** if each had a firm named after the family.*
+
+## Stored models
+
+Each change is either a list that an older model lacks, or asks for `IdfKeys.CROWDS`. So a model of format 37 scores as it did, and an export of 0.4.0 verifies.
+
+An upgrade fits a new model and moves no mention. A refit after every upgrade would move some in every corpus. So the rebuild counts the entities that have no room for another sub-entity, and of which over 20 mentions would be better apart. If there is one, a refit is owed. In `upgrade-parts-an-old-crowd` the worst entity goes from 156 people to 6.
+The restore of an export keeps every id, as it promises, and so owes none.
+
+## What is left
+
+- **Namesakes in news** (`news-joins-namesakes`). 28 people with one full name, and nothing but articles, look like one much named person. The fit has no dates to count them by. `coref bench --quality` fails on `news` for that, and its days end .008 below resolving from scratch (one run of 100,000). The entities that days join or split are no longer behind there: .850 for .842.
+- **A chain of 200 addresses** is now kept whole if two of its sampled filings give a legal form. Without any it is still [the same bytes as a role](the-last-known-wrong-answers.md#no-fix).
+- An address inside a text is known only as a phrase, so one that the sample lacks stays rare. A contact that one giant gives far more often than a crowd does is not listed.
