@@ -7,7 +7,7 @@ So we asked of each factor what a stranger gains from an entity of 10, 1,000 and
 
 ## What each change gives
 
-Each row is the model without that one change, against the model with all. Figures are B-cubed F1, and the most true entities in one entity, from one run each.
+The first five rows are the model without that one change, against the model with all. The others are the runs before and after the change, of which the testers' are 215 and 57. Figures are B-cubed F1, and the most true entities in one entity, from one run each.
 
 | change | what it gains | elsewhere |
 | --- | --- | --- |
@@ -38,6 +38,8 @@ Each row is the model without that one change, against the model with all. Figur
 
 No variant of `bench/accuracy` that we ran lost over .003. The nearest are a few days of Reuters (.950 to .9475) and aminer as two sources (.8688 to .8672).
 
+On ten seeds, the worst entity has at most 4 people with a compound name, 13 with common values, and 7 with standard wording or an address in texts.
+
 A million generated mentions, with one name on 30% (seed 7), have at most these true entities in one entity. They were measured on builds between the first and the last change.
 
 | `ordinary` | `text` | `skewed` | `mixed` | `households` | `identifiers` | `series` | `news` |
@@ -47,7 +49,7 @@ A million generated mentions, with one name on 30% (seed 7), have at most these 
 The largest entity of `skewed` has 99,542 mentions, where a tenth of the million is planted.
 The "Abd" slice is the 1.98 million mentions of those family names among 1.5 billion, under a model that was made for all. Its worst entity has 33 people; the testers had 1,109 with the old model. Precision is .926 and recall .831, for their .669 and .778.
 
-**The cost.** COST Each mention's summary has two or three more bytes if its name is ambiguous. The table of holders has six more bytes for each contact, and a quarter of the mentions add a sketch for each. Neither was measured on a cluster.
+**The cost.** `resolve` of 100,000 `ordinary` mentions took 42.2, 41.6 and 35.6 CPU-seconds before, and 44.9, 41.4 and 31.9 after, in alternating runs on a very busy machine. Each mention's summary has two or three more bytes if its name is ambiguous. The table of holders has six more bytes for each contact, and a quarter of the mentions add a sketch for each. Neither was measured on a cluster.
 
 ## What lost, and our wrong guesses
 

@@ -144,7 +144,7 @@ class CrowdsTest {
       }
       case STANDARD_WORDING -> {
         attrs.put("address", (1 + own.nextInt(200)) + " " + draw(own, 0, 5_000) + " Road");
-        int form = namesake && person >= PEOPLE || person < 0 ? 0 : register.random.nextInt(20);
+        int form = person >= PEOPLE || person < 0 ? 0 : register.random.nextInt(20);
         text = String.join(" ", words.subList(10_000 + 60 * form, 10_060 + 60 * form));
       }
       case AGENTS_CONTACTS -> {
