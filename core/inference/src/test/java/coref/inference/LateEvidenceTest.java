@@ -44,7 +44,8 @@ final class LateEvidenceTest {
     "240,12,12,1",
     "240,12,12,2",
     "600,30,1,2",
-    "2400,100,1,2"
+    "2400,100,1,2",
+    "4000,100,1,2"
   })
   void theyArePartedAtAnySize(int ofFather, int ofSon, int epochs, int days) {
     List<List<Mention>> batches = new ArrayList<>();

@@ -7,27 +7,33 @@ import coref.model.comparison.FixedPoint;
 import java.util.List;
 
 /**
- * Says when a small entity that new mentions have divided is clustered again from single mentions.
+ * Says when an entity that new mentions have divided is clustered again from its single units.
  *
  * <p>Its old mentions were grouped without the new evidence, and hold on to each other. So moves
  * tend to leave them all with the new mention that was tried first, whereas a first clustering
- * takes the best described mentions first, and gives each other one its choice among those. See
- * journal/days-that-divide-an-entity.md.
+ * takes the best described mentions first, and gives each other one its choice among those. The
+ * same holds for sub-entities: if a party has three, moving only one or two of them gains nothing.
+ * See journal/days-that-divide-an-entity.md.
  */
 final class Reclustering {
-  /** The new clustering is kept unless it scores this much less than the moves did. */
-  static final long MARGIN = 8L * FixedPoint.NAT;
+  /** A small entity's new clustering is kept unless it scores this much less than the moves did. */
+  private static final long MARGIN = 8L * FixedPoint.NAT;
 
-  private static final int MAX_MENTIONS = 24;
+  private static final int MAX_UNITS = 24;
+
+  /** Clustering costs time in the size of the sub-entities. */
+  private static final int MAX_MENTIONS = 1 << 14;
 
   private Reclustering() {}
 
   /** Whether an old mention would also gain with a new one that has ended in another entity. */
   static boolean isCalledFor(List<UnpackedEntity> entities) {
     long mentions = 0;
+    int units = 0;
     for (UnpackedEntity entity : entities) {
       mentions += entity.summary().size();
-      if (mentions > MAX_MENTIONS || entity.summary().isConstrained()) {
+      units += entity.units().size();
+      if (units > MAX_UNITS || mentions > MAX_MENTIONS || entity.summary().isConstrained()) {
         return false;
       }
     }
@@ -38,6 +44,11 @@ final class Reclustering {
       }
     }
     return false;
+  }
+
+  /** Whether to keep a new clustering of these units, which changes the score by so much. */
+  static boolean isKept(List<MoveUnit> units, long change) {
+    return change > (units.stream().mapToLong(MoveUnit::size).sum() <= MAX_UNITS ? -MARGIN : 0);
   }
 
   private static boolean attracts(UnpackedEntity rival, UnpackedEntity home) {

@@ -104,7 +104,7 @@ public final class SuperEntityWorker {
       OwnedEntities afresh = new OwnedEntities(model, Sampler.initializationOrder(units));
       optimize(afresh, group.center(), Sampler::initialize);
       long change = afresh.score() - scoreOf(after);
-      if (afresh.score() > started && change > -Reclustering.MARGIN) {
+      if (afresh.score() > started && Reclustering.isKept(units, change)) {
         gain += change;
         after = afresh.entities();
       }
