@@ -12,11 +12,13 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a stranger gains from an entity of 10, 1,000 and 100,000 strangers, for each factor. */
+@Tag("slow")
 class CrowdsTest {
   private static final int PEOPLE = 6_000;
   private static final int NAMESAKES = 1_500;
