@@ -123,7 +123,13 @@ public final class FuzzyNameIndex {
       RowReader rows, NameIndexKey anchor, SearchName name, Set<Mention.Type> types, int most) {
     SimilarNameFinder finder =
         new SimilarNameFinder(
-            rows, anchor, name, types, new Long2IntOpenHashMap(), new HashMap<>());
+            rows,
+            anchor,
+            name,
+            types,
+            new Long2IntOpenHashMap(),
+            new HashMap<>(),
+            name.words().stream().anyMatch(NameSound::beginsWithPrefix));
     boolean complete = anchor.isSound() ? finder.readSound(most) : finder.readLetters(most);
     return new Similar(finder.scores, complete);
   }
@@ -196,7 +202,8 @@ public final class FuzzyNameIndex {
       SearchName name,
       Set<Mention.Type> types,
       Long2IntMap scores,
-      Map<String, Boolean> isLike) {
+      Map<String, Boolean> isLike,
+      boolean hasPrefix) {
     /** Returns whether it read all that it had to, as the next methods do. */
     boolean readLetters(int most) {
       boolean complete = scan(NameAnchors.rangesLike(indexKey, name), most);
@@ -211,7 +218,9 @@ public final class FuzzyNameIndex {
       return complete;
     }
 
-    boolean readSound(int most) {
+    boolean readSound(int mostOfLetters) {
+      // Its rows are dearer, so only a search that has to look further than usual reads as many.
+      int most = mostOfLetters > MAX_BROWSED ? mostOfLetters : mostOfLetters / 4;
       // The ranges of a query of two words leave nothing out.
       boolean browses = !indexKey.isSoundOfPair() || name.tellingWords().size() > 2;
       if ((browses && scan(PrefixRange.everywhere(List.of()), MAX_BROWSED_BY_SOUND))
@@ -247,18 +256,26 @@ public final class FuzzyNameIndex {
     /** Most names of a sound are strangers, and have the same few words, so this is far cheaper. */
     private boolean mayMatchBySound(SearchName other) {
       int like = 0;
+      int words = name.majorWords().size();
+      int left = other.words().size();
+      boolean mayJoin = !indexKey.isSoundOfPair() || hasPrefix;
       for (String word : other.words()) {
+        if (!mayJoin && like + left-- < 2) {
+          return false;
+        }
         like += isLike.computeIfAbsent(word, name::hasWordLike) ? 1 : 0;
       }
-      int words = name.majorWords().size();
       if (like >= Math.min(2, words) || (!indexKey.isSoundOfPair() && sharesWord(other))) {
         return true;
       }
       // Words may be run together, which under a pair is only that of an Arabic prefix.
-      return indexKey.isSoundOfPair()
-          ? like > 0 && name.words().stream().anyMatch(NameSound::beginsWithPrefix)
-          : other.majorWords().size() != words
-              && Math.abs(lettersOf(other) - lettersOf(name)) <= MAX_EXTRA_LETTERS;
+      if (indexKey.isSoundOfPair()) {
+        return like > 0 && hasPrefix;
+      }
+      int extra = Math.abs(lettersOf(other) - lettersOf(name));
+      int theirs = extra > MAX_EXTRA_LETTERS ? words : other.majorWords().size();
+      return theirs != words
+          && (extra == 0 || like > 0 || hasPrefix || Math.min(theirs, words) == 1);
     }
 
     /** Also as an abbreviation. */

@@ -137,6 +137,9 @@ final class Phonemes {
 
   private double distance(Phonemes other, double most) {
     int fewest = Math.min(length, other.length);
+    if (Math.max(length, other.length) > 2 * fewest + 1) {
+      return Double.POSITIVE_INFINITY;
+    }
     boolean unvoiced = lacksVowels || other.lacksVowels;
     int allowed = fewest <= SHORT && !(unvoiced && fewest == SHORT) ? WEAK_COST : fewest - 1;
     int[] row = new int[other.length + 1];
@@ -170,7 +173,7 @@ final class Phonemes {
     int sound = (int) sounds[at];
     int before = at > 0 ? (int) sounds[at - 1] : 0;
     int after = at + 1 < length ? (int) sounds[at + 1] : 0;
-    if ((sound & VOWELS) != 0 && other.lacksVowels) {
+    if (other.lacksVowels && isOnly(sound, VOWELS)) {
       return 0;
     }
     if ((sound & SILENT) != 0) {

@@ -49,6 +49,7 @@ public final class SearchName {
   // Each is worked out when it is first needed.
   private List<String> majorWords;
   private List<String> sorted;
+  private int[] steadyHashes;
   private long hash;
 
   public SearchName(List<String> words) {
@@ -219,8 +220,15 @@ public final class SearchName {
 
   /** Whether one of its words is this one, but for a typo or the romanization. */
   public boolean hasWordLike(String other) {
-    for (String word : words) {
-      if (word.equals(other) || isTypo(word, other) || soundAlike(word, other)) {
+    if (steadyHashes == null) {
+      steadyHashes = words.stream().mapToInt(ConsonantCode::steadyHash).toArray();
+    }
+    int steady = ConsonantCode.steadyHash(other);
+    for (int i = 0; i < words.size(); i++) {
+      String word = words.get(i);
+      if (word.equals(other)
+          || isTypo(word, other)
+          || (steady == steadyHashes[i] && soundAlike(word, other))) {
         return true;
       }
     }

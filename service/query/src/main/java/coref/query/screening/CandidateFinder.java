@@ -200,7 +200,7 @@ final class CandidateFinder {
         .thenCompose(
             exact ->
                 exact.size() > mostExact
-                    ? take(name, name.lists(), exact, true)
+                    ? take(name, name.lists(), exact.subList(0, most), true)
                     : findSimilar(name, Math.max(most, exact.size())));
   }
 
@@ -306,16 +306,20 @@ final class CandidateFinder {
 
   private CompletableFuture<Void> describe() {
     List<CompletableFuture<Void>> described = new ArrayList<>();
-    fits.forEach(
-        (entity, fit) -> {
-          Evidence evidence = evidenceOf(entity);
-          evidence.inSources = !rivals.contains(entity);
-          if (evidence.inSources) {
-            described.add(
-                new EvidenceReader(reader, scorer.model(), names, fit.entity(), evidence)
-                    .read(executor));
-          }
-        });
+    List<Long> entities = new ArrayList<>(fits.keySet());
+    entities.sort(Comparator.comparingLong(entity -> -fits.get(entity).gain()));
+    for (long entity : entities) {
+      Evidence evidence = evidenceOf(entity);
+      evidence.inSources = !rivals.contains(entity);
+      if (evidence.inSources) {
+        EvidenceReader texts =
+            new EvidenceReader(reader, names, fits.get(entity).entity(), evidence);
+        // One that only its fit speaks for is listed only if few fit better.
+        boolean mayBeListed =
+            evidence.list != null || !evidence.values.isEmpty() || described.size() < depth.aliased;
+        described.add(mayBeListed ? texts.read(executor) : texts.readUsualName());
+      }
+    }
     return CompletableFutures.all(described).thenCompose(all -> scoreAliases());
   }
 

@@ -3,7 +3,6 @@ package coref.query.screening;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
-import coref.model.Model;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
@@ -11,7 +10,6 @@ import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
-import coref.query.names.WeightedName;
 import coref.query.postings.TermFilter;
 import coref.query.shard.EntityPreviewQuery;
 import java.util.HashSet;
@@ -28,23 +26,22 @@ import java.util.concurrent.Executor;
  */
 final class EvidenceReader {
   private final SnapshotReader reader;
-  private final Model model;
   private final List<SoughtName> sought;
   private final EntityPreview entity;
   private final Evidence evidence;
   private final Set<String> seen = new HashSet<>();
 
   EvidenceReader(
-      SnapshotReader reader,
-      Model model,
-      List<SoughtName> sought,
-      EntityPreview entity,
-      Evidence evidence) {
+      SnapshotReader reader, List<SoughtName> sought, EntityPreview entity, Evidence evidence) {
     this.reader = reader;
-    this.model = model;
     this.sought = sought;
     this.entity = entity;
     this.evidence = evidence;
+  }
+
+  CompletableFuture<Void> readUsualName() {
+    compare(entity.name(), false);
+    return completedFuture(null);
   }
 
   CompletableFuture<Void> read(Executor executor) {
@@ -86,11 +83,12 @@ final class EvidenceReader {
     if (!seen.add(text) || (evidence.name != null && evidence.nameScore == SearchName.EXACT)) {
       return;
     }
-    for (WeightedName reading : new SoughtName(text, entity.type(), model).readings()) {
-      long list = NamePostingList.keyOf(reading.name(), entity.type());
+    for (SearchName stored : SearchName.readings(new NameSpelling(entity.type(), text))) {
+      long list = NamePostingList.keyOf(stored, entity.type());
       boolean matched = evidence.name == null && evidence.list != null && evidence.list == list;
-      for (SoughtName name : sought) {
-        int score = name.score(reading);
+      for (SoughtName name :
+          evidence.nameScore == SearchName.EXACT ? List.<SoughtName>of() : sought) {
+        int score = name.score(stored);
         if (score > evidence.nameScore) {
           evidence.nameScore = score;
           evidence.rowName = name.text();

@@ -46,10 +46,6 @@ final class SoughtName {
     return text;
   }
 
-  List<WeightedName> readings() {
-    return readings;
-  }
-
   private WeightedName weighted(SearchName name) {
     return new WeightedName(name, word -> model.wordIdf(type, word));
   }
@@ -94,10 +90,10 @@ final class SoughtName {
         .toList();
   }
 
-  int score(WeightedName other) {
-    int best = weigh(other);
+  int score(SearchName other) {
+    int best = weigh(weighted(other));
     for (WeightedName reading : readings) {
-      best = Math.max(best, reading.name().score(other.name(), type));
+      best = Math.max(best, reading.name().score(other, type));
     }
     return best;
   }
