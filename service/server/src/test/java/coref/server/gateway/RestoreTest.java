@@ -232,7 +232,7 @@ class RestoreTest {
       assertThat(((ObjectNode) entry).remove("imported").path("token").asText()).isEqualTo("admin");
       restored.add(entry.toString());
     }
-    assertThat(restored).hasSize(15).isEqualTo(exported);
+    assertThat(restored).hasSize(16).isEqualTo(exported);
     assertThat(own).containsExactly("restore", "abort_restore", "restore", "restore");
   }
 
@@ -284,7 +284,7 @@ class RestoreTest {
 
     assertThat(actions())
         .startsWith("restore", "restore", aborted ? "revoke_token" : "decide")
-        .hasSize(aborted ? 3 : 3 + 15 + 2)
+        .hasSize(aborted ? 3 : 3 + 16 + 2)
         .filteredOn("revoke_token"::equals)
         .hasSize(aborted ? 1 : 3);
     assertThat(fixture.get("/v1/me").status()).isEqualTo(aborted ? 200 : 401);
@@ -297,7 +297,7 @@ class RestoreTest {
     client().restoreSome(slices, verifier, 0);
 
     assertThat(fixture.get("/v1/me").status()).isEqualTo(401);
-    assertThat(actions()).hasSize(3 + 15 + 2);
+    assertThat(actions()).hasSize(3 + 16 + 2);
   }
 
   @Test
@@ -335,7 +335,7 @@ class RestoreTest {
     client().restoreSome(List.of(sliceZeroWithoutItsTrail()), verifier, 0);
     client().restoreSome(List.of(slices.get(1), slices.get(0)), verifier, 0);
 
-    assertThat(actions()).hasSize(3 + 15);
+    assertThat(actions()).hasSize(3 + 16);
   }
 
   @ParameterizedTest
