@@ -258,7 +258,9 @@ final class PartyNumbering {
       Mention body = ShardLookup.mentionOf(sent.body());
       if (body.isWithdrawal()) {
         NumberNotes.idOf(body).ifPresent(id -> report(id, PartySlot.ofNote(id, body), exchange));
-      } else if (!body.isTombstone()) {
+      }
+      // A withdrawal bears only on later epochs, which a replay has in the same pass.
+      if (body.isWithdrawal() ? sent.epoch() > 0 : !body.isTombstone()) {
         PartyId.parse(body.id())
             .ifPresent(
                 id -> exchange.send(SentBody.PLAIN_PARTIES, ShardLookup.keyOf(id.filing()), sent));

@@ -24,6 +24,7 @@ public final class FilingLines {
   private static final Comparator<SentParty> BY_VERSION =
       Comparator.comparingLong(SentParty::epoch)
           .thenComparing(it -> it.body().isTombstone())
+          .thenComparing(it -> it.body().isWithdrawal())
           .thenComparingLong(SentParty::turn)
           .thenComparing(SentParty::isPlain)
           // The longest first, so that a shorter one of its revision is seen to leave somebody out.
@@ -63,6 +64,8 @@ public final class FilingLines {
               .ifPresent(numbers -> numbers.forEach(roster::eraseOnceStored));
           if (first.body().isTombstone()) {
             version.forEach(erased -> roster.erase(erased.id().number()));
+          } else if (first.body().isWithdrawal()) {
+            version.forEach(one -> roster.withdraw(one.id().number(), one.body()));
           } else if (first.isPlain()) {
             version.sort(BY_BYTES);
             version.forEach(one -> roster.put(one.id().number(), one.body()));

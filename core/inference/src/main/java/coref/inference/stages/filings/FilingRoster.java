@@ -211,6 +211,10 @@ public final class FilingRoster {
       }
       if (slot == null || slot.body() == null || saysAnything(party, slot.body())) {
         Mention numbered = party.without(PartyId.MARK).withIds(id.format(), party.doc());
+        // As in admission, a later command's body replaces a withdrawn one. In 0.4.0 it did not.
+        if (!isPast && slot != null && slot.isReplacedBy(numbered)) {
+          slots.put(new PartySlot(number, null, slot.firstKept(), false, null));
+        }
         put(number, numbered);
         out.accept(numbered);
       } else if (party.load() > 0 || party.ticket() > 0) {
@@ -328,6 +332,17 @@ public final class FilingRoster {
           new ErasedId(new PartyId(filing, number).format())
               .named(slot == null ? null : slot.body());
       slots.put(new PartySlot(number, null, Withdrawal.NO_REVISION, false, erased));
+    }
+  }
+
+  /** Notes a sender's withdrawal that admission will apply before the next line. */
+  void withdraw(int number, Mention withdrawal) {
+    PartySlot slot = slots.get(number);
+    if (withdrawal.revision() != Withdrawal.NO_REVISION
+        && (slot == null || slot.erased() == null)) {
+      slots.put(
+          (slot == null ? new PartySlot(number, null, Withdrawal.NO_REVISION, false, null) : slot)
+              .withdrawnBy(withdrawal));
     }
   }
 

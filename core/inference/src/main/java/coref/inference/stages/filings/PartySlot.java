@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.PartyFingerprint;
+import coref.inference.schema.Presence;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
@@ -16,7 +17,7 @@ import java.util.function.BiPredicate;
  *
  * @param body the best one, even if it is withdrawn. Null if it is erased
  * @param firstKept as in {@link Withdrawal}
- * @param isWithdrawn whether it was so when the pass began, by a revision or by a request
+ * @param isWithdrawn whether a request has withdrawn it, or a revision before the pass began
  * @param erased null unless the party is erased
  */
 public record PartySlot(
@@ -55,6 +56,28 @@ public record PartySlot(
 
   PartySlot omittedBy(long revision) {
     return new PartySlot(number, body, revision, isWithdrawn, erased);
+  }
+
+  PartySlot withdrawnBy(Mention withdrawal) {
+    boolean reaches =
+        body == null
+            || (body.revision() <= withdrawal.revision()
+                && Presence.numberOf(body) <= withdrawal.ticket());
+    long kept =
+        withdrawal.ticket() == Mention.LAST_TICKET
+            ? Math.max(firstKept, withdrawal.revision() + 1)
+            : firstKept;
+    return new PartySlot(number, body, kept, isWithdrawn || reaches, erased);
+  }
+
+  /**
+   * Whether a request has withdrawn its body, and this one of a later command brings the id back.
+   */
+  boolean isReplacedBy(Mention sent) {
+    return isWithdrawn
+        && isListed()
+        && sent.revision() == body.revision()
+        && Presence.numberOf(sent) > Presence.numberOf(body);
   }
 
   /** After a body has been sent to it. */

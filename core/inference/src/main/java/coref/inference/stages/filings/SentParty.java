@@ -5,8 +5,8 @@ import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 
 /**
- * An unnumbered party, as the numbering receives it. It may also be a plain mention that brings one
- * of the filing's numbers, or the tombstone of a numbered party.
+ * An unnumbered party, as the numbering receives it. It may also be a plain mention or a withdrawal
+ * with one of the filing's numbers, or the tombstone of a numbered party.
  *
  * @param epoch that first took it if it is replayed, and otherwise 0
  * @param isPast whether it is replayed, and version 0.4.0 has numbered it

@@ -420,6 +420,24 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void aReplayNumbersAsTheEpochsAroundWithdrawalsDid() {
+    List<List<Mention>> epochs =
+        List.of(
+            line(0, "Ann Lee", "Bob Day").stream().map(it -> it.withTicket(1)).toList(),
+            List.of(Mention.withdrawal("f#1", 0, 2), Mention.withdrawal("f#2", 0, 2)),
+            line(0, "Xen Orr", "Yan Poe").stream().map(it -> it.withTicket(3)).toList(),
+            List.of(Mention.withdrawal("f#5", 0, 4)),
+            line(1, "Cy Fox", "Yan Poe", "Xen Orr"));
+    epochs.forEach(this::admit);
+    Map<Integer, String> first = served();
+    startAfresh();
+    admit(new Replay(epochs));
+
+    assertThat(first).isEqualTo(Map.of(1, "Xen Orr", 2, "Yan Poe", 6, "Cy Fox"));
+    assertThat(served()).isEqualTo(first);
+  }
+
+  @Test
   void aReplayOfVersion040ServesWhomThatServed() {
     List<List<Mention>> epochs =
         List.of(
@@ -461,7 +479,7 @@ final class PartyNumberingTest {
         int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
       for (int at = part; at < epochs.size(); at += parts) {
         for (Mention mention : epochs.get(at)) {
-          mentions.accept(mention, mention.isTombstone() ? at + 1 : ofParties.stamp(at + 1));
+          mentions.accept(mention, mention.name().isEmpty() ? at + 1 : ofParties.stamp(at + 1));
         }
       }
     }
