@@ -23,8 +23,8 @@ import coref.query.MentionScorer.EntityScore;
 import coref.query.MentionScorer.Explanation;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
-import coref.query.screening.Candidate;
 import coref.query.screening.Reconciler;
+import coref.query.screening.RowCandidate;
 import coref.query.screening.Screener;
 import coref.query.screening.Shortlist.Limit;
 import coref.query.shard.ShardQueryHandler;
@@ -184,7 +184,7 @@ final class MentionScorerTest {
     Reconciler.ReconciliationRow row =
         new Reconciler.ReconciliationRow(
             List.of(Mention.Type.PERSON), "Maria Okafor", attrs, Limit.of(5));
-    List<Candidate> candidates =
+    List<RowCandidate> candidates =
         new Reconciler(reader, scorer, Runnable::run).candidates(row).join().candidates();
     assertThat(candidates)
         .map(candidate -> candidate.fit().entity().id())
@@ -192,7 +192,7 @@ final class MentionScorerTest {
         .contains(entityOf("namesake"));
     assertThat(candidates.get(0).fit().estimated()).isTrue();
     assertThat(candidates.get(0).probability()).isBetween(0.9, 1.0);
-    assertThat(candidates.stream().mapToDouble(Candidate::probability).sum())
+    assertThat(candidates.stream().mapToDouble(RowCandidate::probability).sum())
         .isLessThanOrEqualTo(1 + 1e-9);
   }
 

@@ -18,7 +18,7 @@ import coref.query.index.ValueIndex;
 import coref.query.names.SearchName;
 import coref.query.postings.PostingTables;
 import coref.query.postings.TermFilter;
-import coref.query.screening.Evidence.Value;
+import coref.query.screening.RowEvidence.Value;
 import coref.query.screening.Shortlist.Gap;
 import coref.query.shard.EntityPreviewQuery;
 import coref.query.shard.ShardClient;
@@ -84,7 +84,7 @@ final class CandidateFinder {
   record Depth(int named, int aliased, int strong, int leastScore) {}
 
   /** An entity that was scored. One of another source is only a rival. */
-  record Scored(EntityScore fit, Evidence evidence) {}
+  record Scored(EntityScore fit, RowEvidence evidence) {}
 
   private final SnapshotReader reader;
   private final ShardClient shards;
@@ -94,7 +94,7 @@ final class CandidateFinder {
   private final Depth depth;
   private final TermFilter inSources;
   private final List<SoughtName> names = new ArrayList<>();
-  private final Map<Long, Evidence> found = new LinkedHashMap<>();
+  private final Map<Long, RowEvidence> found = new LinkedHashMap<>();
   private final Set<Long> rivals = new HashSet<>();
   private final Map<Long, EntityScore> fits = new LinkedHashMap<>();
   private final List<MentionScorer.Row> readings = new ArrayList<>();
@@ -112,12 +112,12 @@ final class CandidateFinder {
   }
 
   /** The candidates among these, with the probabilities that all of them leave each, unordered. */
-  static List<Candidate> weigh(List<Scored> all, MentionScorer scorer) {
+  static List<RowCandidate> weigh(List<Scored> all, MentionScorer scorer) {
     MatchProbability probability =
         new MatchProbability(all.stream().map(Scored::fit).toList(), scorer.model().tuning());
     return all.stream()
         .filter(it -> it.evidence.inSources)
-        .map(it -> new Candidate(it.fit, probability.of(it.fit), it.evidence))
+        .map(it -> new RowCandidate(it.fit, probability.of(it.fit), it.evidence))
         .toList();
   }
 
@@ -146,8 +146,8 @@ final class CandidateFinder {
     return done.thenComposeAsync(before -> describe(), executor).thenApply(before -> scored());
   }
 
-  private Evidence evidenceOf(long entity) {
-    return found.computeIfAbsent(entity, key -> new Evidence());
+  private RowEvidence evidenceOf(long entity) {
+    return found.computeIfAbsent(entity, key -> new RowEvidence());
   }
 
   private CompletableFuture<Void> findHolders() {
@@ -220,7 +220,7 @@ final class CandidateFinder {
   private CompletableFuture<Void> take(
       SoughtName name, List<NameMatch> lists, List<Listed> bearers, boolean hasMore) {
     add(name, bearers);
-    if (!hasMore || bearers.get(bearers.size() - 1).score() < Candidate.NOTABLE_NAME) {
+    if (!hasMore || bearers.get(bearers.size() - 1).score() < RowCandidate.NOTABLE_NAME) {
       return completedFuture(null);
     }
     note(Gap.LIMIT, true);
@@ -238,7 +238,7 @@ final class CandidateFinder {
     List<NameMatch> nearest =
         lists.stream()
             .limit(NARROWED_NAMES)
-            .filter(list -> list.score() >= Candidate.NOTABLE_NAME)
+            .filter(list -> list.score() >= RowCandidate.NOTABLE_NAME)
             .toList();
     return CompletableFutures.all(
             RowValues.narrowing(row.attrs).stream()
@@ -309,7 +309,7 @@ final class CandidateFinder {
     List<Long> entities = new ArrayList<>(fits.keySet());
     entities.sort(Comparator.comparingLong(entity -> -fits.get(entity).gain()));
     for (long entity : entities) {
-      Evidence evidence = evidenceOf(entity);
+      RowEvidence evidence = evidenceOf(entity);
       evidence.inSources = !rivals.contains(entity);
       if (evidence.inSources) {
         EvidenceReader texts =
@@ -326,16 +326,23 @@ final class CandidateFinder {
   private CompletableFuture<Void> scoreAliases() {
     CompletableFuture<Void> done = completedFuture(null);
     for (long entity : List.copyOf(fits.keySet())) {
-      Evidence evidence = found.get(entity);
-      if (evidence.isAlias && evidence.nameScore >= Candidate.NOTABLE_NAME) {
+      RowEvidence evidence = found.get(entity);
+      if (evidence.isAlias && evidence.nameScore >= RowCandidate.NOTABLE_NAME) {
         for (MentionScorer.Row reading : readings) {
           done =
               done.thenCompose(before -> reading.fitWithAlias(entity, evidence.name))
-                  .thenAccept(this::keepBetter);
+                  .thenAccept(
+                      more ->
+                          keepBetter(more.stream().filter(it -> addsName(it, entity)).toList()));
         }
       }
     }
     return done;
+  }
+
+  /** False if the summary has the alias already, so that the score stays the model's own. */
+  private boolean addsName(EntityScore withAlias, long entity) {
+    return withAlias.terms().get("name") > 2 * fits.get(entity).terms().get("name");
   }
 
   private List<Scored> scored() {

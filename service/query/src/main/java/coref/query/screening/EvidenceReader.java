@@ -28,11 +28,11 @@ final class EvidenceReader {
   private final SnapshotReader reader;
   private final List<SoughtName> sought;
   private final EntityPreview entity;
-  private final Evidence evidence;
+  private final RowEvidence evidence;
   private final Set<String> seen = new HashSet<>();
 
   EvidenceReader(
-      SnapshotReader reader, List<SoughtName> sought, EntityPreview entity, Evidence evidence) {
+      SnapshotReader reader, List<SoughtName> sought, EntityPreview entity, RowEvidence evidence) {
     this.reader = reader;
     this.sought = sought;
     this.entity = entity;
@@ -67,7 +67,7 @@ final class EvidenceReader {
   private boolean lacksName() {
     return evidence.list == null
         ? !sought.isEmpty() && evidence.nameScore < SearchName.EXACT
-        : evidence.name == null && evidence.nameScore >= Candidate.NOTABLE_NAME;
+        : evidence.name == null && evidence.nameScore >= RowCandidate.NOTABLE_NAME;
   }
 
   private void compare(List<Mention> mentions) {

@@ -36,7 +36,10 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer, Executor e
   /** Its clients show no more than a score, so a name that no search finds has to be near. */
   private static final Depth DEPTH =
       new Depth(
-          MAX_CANDIDATES, Screener.DEFAULT_LIMIT.usual(), MAX_CANDIDATES, Candidate.NOTABLE_NAME);
+          MAX_CANDIDATES,
+          Screener.DEFAULT_LIMIT.usual(),
+          MAX_CANDIDATES,
+          RowCandidate.NOTABLE_NAME);
 
   /** A row: what it could be, and what it says, with one or more distinct values for each key. */
   public record ReconciliationRow(
@@ -55,7 +58,7 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer, Executor e
     }
     return found.thenApply(
         all -> {
-          List<Candidate> ranked =
+          List<RowCandidate> ranked =
               CandidateFinder.weigh(scored, scorer).stream()
                   .sorted(Comparator.comparingLong(candidate -> -candidate.fit().gain()))
                   .toList();

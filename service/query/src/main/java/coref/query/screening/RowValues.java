@@ -5,7 +5,7 @@ import coref.model.features.AttributeValue;
 import coref.query.SearchRequest;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;
-import coref.query.screening.Evidence.Value;
+import coref.query.screening.RowEvidence.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

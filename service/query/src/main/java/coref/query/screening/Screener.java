@@ -50,7 +50,8 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
             new Depth(listed + EXTRA_CANDIDATES, listed, MAX_MATCHES, LEAST_SCORE));
     return finder
         .find()
-        .thenApply(all -> CandidateFinder.weigh(all, scorer).stream().sorted(Candidate.BEST_FIRST))
+        .thenApply(
+            all -> CandidateFinder.weigh(all, scorer).stream().sorted(RowCandidate.BEST_FIRST))
         .thenApply(ranked -> new Shortlist(ranked.toList(), finder.gap()).cut(limit));
   }
 }

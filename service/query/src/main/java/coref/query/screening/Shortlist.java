@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  *
  * @param gap why one that deserves a look may be missing, or null
  */
-public record Shortlist(List<Candidate> candidates, Gap gap) {
+public record Shortlist(List<RowCandidate> candidates, Gap gap) {
   public static final Shortlist EMPTY = new Shortlist(List.of(), null);
 
   /** From the one that is easiest to close. */
@@ -44,41 +44,42 @@ public record Shortlist(List<Candidate> candidates, Gap gap) {
 
   /** Keeps those with the strongest evidence, in their order. */
   Shortlist cut(Limit limit) {
-    Set<Candidate> wanted = new LinkedHashSet<>();
+    Set<RowCandidate> wanted = new LinkedHashSet<>();
     // Asking for fewer must not change which comes first, unless that one is weak.
     candidates.stream().limit(1).filter(Shortlist::isLikelyOrStrong).forEach(wanted::add);
     candidates.stream().filter(it -> it.evidence().hasIdentifier()).forEach(wanted::add);
     candidates.stream().filter(it -> it.evidence().joins).forEach(wanted::add);
-    long strong = candidates.stream().filter(Candidate::isStrong).count();
-    List<Candidate> nearest = nearestToEachName();
-    nearest.stream().filter(Candidate::hasExactName).forEach(wanted::add);
+    long strong = candidates.stream().filter(RowCandidate::isStrong).count();
+    List<RowCandidate> nearest = nearestToEachName();
+    nearest.stream().filter(RowCandidate::hasExactName).forEach(wanted::add);
     // The many bearers of one name must not hide those of another.
     wanted.addAll(nearest);
-    candidates.stream().filter(Candidate::hasExactName).forEach(wanted::add);
+    candidates.stream().filter(RowCandidate::hasExactName).forEach(wanted::add);
     long length = Math.max(limit.usual, Math.min(limit.most, strong == 0 ? 0 : wanted.size()));
     candidates.stream().filter(Shortlist::isLikelyOrStrong).forEach(wanted::add);
-    byName().filter(it -> it.nameScore() >= Candidate.NOTABLE_NAME).forEach(wanted::add);
-    candidates.stream().filter(Candidate::isNotable).forEach(wanted::add);
+    byName().filter(it -> it.nameScore() >= RowCandidate.NOTABLE_NAME).forEach(wanted::add);
+    candidates.stream().filter(RowCandidate::isNotable).forEach(wanted::add);
     wanted.addAll(candidates);
-    Set<Candidate> kept = new HashSet<>(wanted.stream().limit(length).toList());
-    boolean lacksOne = wanted.stream().skip(length).anyMatch(Candidate::isNotable);
+    Set<RowCandidate> kept = new HashSet<>(wanted.stream().limit(length).toList());
+    boolean lacksOne = wanted.stream().skip(length).anyMatch(RowCandidate::isNotable);
     return new Shortlist(
         candidates.stream().filter(kept::contains).toList(),
         Gap.worse(gap, lacksOne ? Gap.LIMIT : null));
   }
 
-  private List<Candidate> nearestToEachName() {
+  private List<RowCandidate> nearestToEachName() {
     Set<String> names = new HashSet<>();
     return byName()
-        .filter(it -> it.nameScore() >= Candidate.NOTABLE_NAME && names.add(it.evidence().rowName))
+        .filter(
+            it -> it.nameScore() >= RowCandidate.NOTABLE_NAME && names.add(it.evidence().rowName))
         .toList();
   }
 
-  private Stream<Candidate> byName() {
+  private Stream<RowCandidate> byName() {
     return candidates.stream().sorted(Comparator.comparingInt(it -> -it.nameScore()));
   }
 
-  private static boolean isLikelyOrStrong(Candidate candidate) {
-    return candidate.confidence() >= Candidate.NOTABLE_CONFIDENCE || candidate.isStrong();
+  private static boolean isLikelyOrStrong(RowCandidate candidate) {
+    return candidate.confidence() >= RowCandidate.NOTABLE_CONFIDENCE || candidate.isStrong();
   }
 }

@@ -10,7 +10,7 @@ import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
 import coref.query.names.NameSpelling;
-import coref.query.screening.Candidate;
+import coref.query.screening.RowCandidate;
 import coref.query.screening.Screener;
 import coref.query.screening.Shortlist;
 import coref.query.screening.Shortlist.Limit;
@@ -187,7 +187,7 @@ public record MatchEndpoint(
   private static void write(Mention row, Shortlist matches, JsonGenerator json) throws IOException {
     json.writeStringField("id", row.id());
     json.writeArrayFieldStart("matches");
-    for (Candidate match : matches.candidates()) {
+    for (RowCandidate match : matches.candidates()) {
       json.writeStartObject();
       json.writeObjectFieldStart("entity");
       QueryEndpoints.writeEntity(match.fit().entity(), json);

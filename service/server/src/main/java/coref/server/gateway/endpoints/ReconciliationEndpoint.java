@@ -8,9 +8,9 @@ import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
 import coref.query.SearchPage.Reason;
 import coref.query.index.EntityPreview;
-import coref.query.screening.Candidate;
 import coref.query.screening.Reconciler;
 import coref.query.screening.Reconciler.ReconciliationRow;
+import coref.query.screening.RowCandidate;
 import coref.query.screening.Shortlist;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiJson;
@@ -152,7 +152,7 @@ public record ReconciliationEndpoint(
     return results;
   }
 
-  private static CandidateJson result(Candidate candidate) {
+  private static CandidateJson result(RowCandidate candidate) {
     EntityPreview entity = candidate.fit().entity();
     String mentions = entity.size() + (entity.size() == 1 ? " mention" : " mentions");
     if (candidate.fit().estimated()) {
@@ -169,20 +169,20 @@ public record ReconciliationEndpoint(
   }
 
   /** The model's terms in nats, and the evidence that they may not show. */
-  private static List<FeatureJson> features(Candidate candidate) {
+  private static List<FeatureJson> features(RowCandidate candidate) {
     List<FeatureJson> features = new ArrayList<>();
     candidate
         .fit()
         .terms()
         .forEach(
             (name, term) -> features.add(new FeatureJson(name, (double) term / FixedPoint.NAT)));
+    features.removeIf(feature -> feature.value == 0);
     features.add(new FeatureJson("name_score", candidate.nameScore()));
     candidate.matched().stream()
         .map(Reason::key)
         .filter(key -> !key.equals("name"))
         .distinct()
         .forEach(key -> features.add(new FeatureJson("matched_" + key, 1)));
-    features.removeIf(feature -> feature.value == 0);
     return features;
   }
 }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What has been found so far that speaks for one entity. */
-public final class Evidence {
+public final class RowEvidence {
   /** One of the row's values. {@code terms} are those of an identifier under any key, or none. */
   record Value(String key, String text, boolean isIdentifier, long[] terms) {}
 
@@ -30,7 +30,7 @@ public final class Evidence {
 
   boolean inSources = true;
 
-  Evidence() {}
+  RowEvidence() {}
 
   void addName(String sought, long found, int score) {
     if (score > nameScore) {
@@ -46,7 +46,7 @@ public final class Evidence {
 
   List<Reason> reasons() {
     List<Reason> reasons = new ArrayList<>();
-    if (nameScore >= Candidate.NOTABLE_NAME) {
+    if (nameScore >= RowCandidate.NOTABLE_NAME) {
       reasons.add(new Reason("name", name, 0));
     }
     values.stream().map(it -> new Reason(it.key, it.text, 0)).distinct().forEach(reasons::add);

@@ -8,15 +8,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /** An entity that a row may be about, and the evidence for that. */
-public record Candidate(EntityScore fit, double probability, Evidence evidence) {
+public record RowCandidate(EntityScore fit, double probability, RowEvidence evidence) {
   /** An analyst should look at a candidate with this name score, or with the next confidence. */
   static final int NOTABLE_NAME = 70;
 
   static final double NOTABLE_CONFIDENCE = 0.1;
 
-  static final Comparator<Candidate> BEST_FIRST =
-      Comparator.comparingDouble(Candidate::confidence)
-          .thenComparingInt(Candidate::nameScore)
+  static final Comparator<RowCandidate> BEST_FIRST =
+      Comparator.comparingDouble(RowCandidate::confidence)
+          .thenComparingInt(RowCandidate::nameScore)
           .thenComparingLong(candidate -> candidate.fit.gain())
           .reversed();
 
