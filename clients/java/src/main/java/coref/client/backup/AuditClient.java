@@ -52,9 +52,11 @@ public record AuditClient(CorefClient client) {
     }
   }
 
-  /** Writes the trail, and the orders that it keeps, into an export's folder. */
-  void exportTo(Path folder) throws IOException, InterruptedException {
-    save(PATH + "?limit=10000&", "entries", folder.resolve(ExportFolder.AUDIT_TRAIL));
+  /** Writes the orders that the trail keeps into an export's folder, with or without the trail. */
+  void exportTo(Path folder, boolean withTrail) throws IOException, InterruptedException {
+    if (withTrail) {
+      save(PATH + "?limit=10000&", "entries", folder.resolve(ExportFolder.AUDIT_TRAIL));
+    }
     save("/v1/orders?", "orders", folder.resolve(ConfirmedOrders.FILE));
   }
 

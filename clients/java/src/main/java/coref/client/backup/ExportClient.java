@@ -152,8 +152,8 @@ public final class ExportClient {
       if (part == 0) {
         new RestrictionsClient(client).exportTo(into.resolve(RestrictionsClient.EXPORT_FILE));
       }
-      if (withAuditTrail && part == 0) {
-        streams.start(() -> new AuditClient(client).exportTo(into));
+      if (part == 0) {
+        streams.start(() -> new AuditClient(client).exportTo(into, withAuditTrail));
       }
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         int number = piece;
