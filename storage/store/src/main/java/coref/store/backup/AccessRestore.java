@@ -18,8 +18,10 @@ import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -84,6 +86,29 @@ public final class AccessRestore {
             LogEntry.of(orders.erasures().stream().map(Mention::tombstone).toList()).stream(),
             orders.decisions().stream().filter(DecisionEvent::revokes).distinct().map(LogEntry::of))
         .toList();
+  }
+
+  /** By their ids, the times of the trail's entries that take back a decision or some access. */
+  Map<String, Instant> revocations(Provenance provenance) throws IOException {
+    Map<String, Instant> times = new HashMap<>();
+    for (AccessArchive.RecordRange range : ranges) {
+      recordsOf(range).stream()
+          .flatMap(record -> record.entries(provenance).lines())
+          .map(AccessRestore::parse)
+          .filter(entry -> !entry.has("imported") && isRevocation(entry))
+          .forEach(
+              entry ->
+                  times.put(entry.path("id").asText(), Instant.parse(entry.path("time").asText())));
+    }
+    return times;
+  }
+
+  private static boolean isRevocation(JsonNode entry) {
+    return switch (entry.path("action").asText()) {
+      case "revoke_decision", "revoke_token", "remove_user" -> true;
+      case "set_rights" -> !entry.path("details").path("before").isEmpty();
+      default -> false;
+    };
   }
 
   public Orders orders(Provenance provenance) throws IOException {

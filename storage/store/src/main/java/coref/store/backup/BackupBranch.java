@@ -3,8 +3,12 @@ package coref.store.backup;
 import coref.store.backup.BackupCatalog.CommitId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -72,6 +76,29 @@ public final class BackupBranch {
       erased.removeAll(erasuresIn(backup));
     }
     return erased;
+  }
+
+  /**
+   * When a trunk or a branch first took back a decision or some access that the backup itself has
+   * not. The backup has all revocations only up to then.
+   */
+  public static Optional<Instant> firstRevokedOnlyElsewhere(Backup backup) throws IOException {
+    Map<String, Instant> revoked = new HashMap<>();
+    for (String address : relativesOf(backup.address())) {
+      revoked.putAll(revocationsIn(Backup.open(address)));
+    }
+    if (!revoked.isEmpty()) {
+      revoked.keySet().removeAll(revocationsIn(backup).keySet());
+    }
+    return revoked.values().stream().min(Comparator.naturalOrder());
+  }
+
+  private static Map<String, Instant> revocationsIn(Backup backup) throws IOException {
+    Optional<PointName> newest = backup.catalog().newest();
+    return newest.isEmpty()
+        ? Map.of()
+        : new AccessRestore(backup, backup.point(newest.get()).auditEnd())
+            .revocations(backup.manifest(newest.get().epoch()).provenance());
   }
 
   private static List<String> relativesOf(String address) throws IOException {

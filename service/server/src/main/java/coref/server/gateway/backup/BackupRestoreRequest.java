@@ -75,6 +75,7 @@ public record BackupRestoreRequest(
     RestorePlan plan;
     BackupPoint base;
     Instant lastHeard;
+    Instant revocationsUntil;
     List<String> otherErasures;
     try {
       String from = body.target("from");
@@ -85,6 +86,7 @@ public record BackupRestoreRequest(
       base = backup.point(plan.base());
       Manifest newest = backup.manifest(plan.newest().epoch());
       lastHeard = lastHeard(backup, plan.newest(), newest.provenance());
+      revocationsUntil = revocationsUntil(backup, lastHeard, body);
       // A number below the backup's own epochs cannot be the old service's last.
       if (above == 0 || above < newest.epoch()) {
         above =
@@ -123,7 +125,19 @@ public record BackupRestoreRequest(
             ? Map.of("target", plan.address())
             : Map.of("target", plan.address(), "time", Instant.ofEpochMilli(time).toString()),
         Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())),
-        lastHeard);
+        revocationsUntil);
+  }
+
+  /** Another copy of the service may have revoked something before the backup's trail ends. */
+  private static Instant revocationsUntil(Backup backup, Instant lastHeard, BodyFields body)
+      throws IOException {
+    if (body.choice("other_erasures", "apply", "ignore").equals(Optional.of("ignore"))) {
+      return lastHeard;
+    }
+    return BackupBranch.firstRevokedOnlyElsewhere(backup)
+        .map(first -> first.minusMillis(1))
+        .filter(lastHeard::isAfter)
+        .orElse(lastHeard);
   }
 
   /** Either guess could be wrong, and would then serve an erased mention or lose a living one. */
