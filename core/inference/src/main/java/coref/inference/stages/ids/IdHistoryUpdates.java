@@ -150,14 +150,15 @@ public final class IdHistoryUpdates {
   public record NoteCorrectionsStage(int generation) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      PartyChanges parties =
+          new PartyChanges(new ShardLookup(shard, InferenceTables.of(generation)));
       shard.scan(
           InferenceTables.CHANGES,
           (handle, row) -> {
             MentionChange change = MentionChange.fromRow(row);
             if (change.replaced() != null) {
               FormerIds ids = FormerIds.of(shard, handle);
-              long party = MentionMove.correctedFrom(lookup, handle, ids, change.replaced());
+              long party = parties.correctedFrom(handle, ids, change.replaced());
               if (party != FormerId.UNCORRECTED) {
                 new FormerIds(ids.since(), party, ids.periods()).store(shard, handle);
               }

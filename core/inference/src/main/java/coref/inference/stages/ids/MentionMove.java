@@ -13,7 +13,7 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
-import coref.model.corrections.PartyComparison;
+import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -35,6 +35,7 @@ record MentionMove(
   /** Gives the shard's changed mentions: each new one's handle, and the others' moves. */
   static void forEach(ShardLookup shard, LongConsumer added, Consumer<MentionMove> changed) {
     RowReader rows = shard.rows();
+    PartyChanges parties = new PartyChanges(shard);
     rows.scan(
         IndexTables.PREVIOUS_ENTITIES,
         (handle, row) -> {
@@ -44,7 +45,7 @@ record MentionMove(
           } else {
             byte[] change = rows.get(InferenceTables.CHANGES, handle);
             Mention replaced = change == null ? null : MentionChange.fromRow(change).replaced();
-            changed.accept(of(shard, handle, from, replaced));
+            changed.accept(of(shard, parties, handle, from, replaced));
           }
           return true;
         });
@@ -58,31 +59,21 @@ record MentionMove(
           if (change.before() == null) {
             added.accept(handle);
           } else {
-            changed.accept(of(shard, handle, change.before().entity(), change.replaced()));
+            changed.accept(of(shard, parties, handle, change.before().entity(), change.replaced()));
           }
           return true;
         });
   }
 
-  private static MentionMove of(ShardLookup shard, long handle, long from, Mention replaced) {
+  private static MentionMove of(
+      ShardLookup shard, PartyChanges parties, long handle, long from, Mention replaced) {
     long to = Assignment.entityOf(shard.assignment(handle));
     FormerIds before = FormerIds.of(shard.rows(), handle);
-    long oldParty = correctedFrom(shard, handle, before, replaced);
+    long oldParty = parties.correctedFrom(handle, before, replaced);
     Mention now = oldParty == FormerId.UNCORRECTED ? null : readableMention(shard, handle);
     return now == null || partyOf(now) == oldParty
         ? new MentionMove(handle, from, to, before, FormerId.UNCORRECTED, FormerId.UNCORRECTED)
         : new MentionMove(handle, from, to, before, oldParty, partyOf(now));
-  }
-
-  /** The party that the mention named before this epoch's first correction to another. */
-  static long correctedFrom(ShardLookup shard, long handle, FormerIds ids, Mention replaced) {
-    if (replaced == null || ids.correctedFrom() != FormerId.UNCORRECTED) {
-      return ids.correctedFrom();
-    }
-    Mention now = readableMention(shard, handle);
-    return now != null && !replaced.isPlaceholder() && PartyComparison.isReplacement(replaced, now)
-        ? partyOf(replaced)
-        : FormerId.UNCORRECTED;
   }
 
   /** Null if it is erased or in quarantine. Going into quarantine or out of it is no correction. */
@@ -93,7 +84,8 @@ record MentionMove(
   /** A fingerprint, by which a correction is recognized as undone. */
   static long partyOf(Mention mention) {
     ByteWriter body = new ByteWriter().string(mention.type().name()).string(mention.name());
-    new TreeMap<>(mention.attrs()).forEach((key, value) -> body.string(key).string(value));
+    new TreeMap<>(MentionAttributes.of(mention))
+        .forEach((key, value) -> body.string(key).string(value));
     return Hashes.of(body.toBytes()) >>> 16 | 1;
   }
 
