@@ -10,14 +10,17 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
 import coref.inference.stages.ids.IdHistoryRecount;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.query.changes.Watchlist;
 import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Kind;
 import coref.query.index.PassPosition;
 import coref.query.results.AmbiguousIdException;
 import coref.query.shard.ChangeLogQueries.Move;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -147,6 +151,80 @@ final class IdHistoryTest {
     SnapshotReader undone = corpus.publish();
     assertThat(opened(undone, entity(1))).isEqualTo(Opened.one(entity(3)));
     assertThat(opened(undone, entity(2))).isEqualTo(NOTHING);
+  }
+
+  /** Each letter is a revision: A and B are strangers, N is a namesake of A, and - has no name. */
+  @ParameterizedTest
+  @CsvSource({
+    "A-A, true", "AaA, true", "A-aA, true", "Aa-A, true", "A--, true", "A-B, false", "A--B, false",
+    "A-b, false", "a-B, false", "AaN, false", "A-aN, false", "Aa-N, false", "AN, false",
+        "A-BA, true"
+  })
+  void aBodyThatSaysLittleIsNoBridgeToAnotherParty(String revisions, boolean isSameParty) {
+    long id = 1;
+    for (int revision = 0; revision < revisions.length(); revision++) {
+      revise(revisions.charAt(revision), revision, entity(id++));
+    }
+    assertThat(opened(corpus.publish(), entity(1)))
+        .isEqualTo(isSameParty ? Opened.one(entity(id - 1)) : NOTHING);
+  }
+
+  @Test
+  void aPartyThatFollowedABlankKeepsItsIdWhenItGainsAttributes() {
+    for (int revision = 0; revision < 4; revision++) {
+      revise("A-bB".charAt(revision), revision, entity(revision + 1));
+    }
+    assertThat(opened(corpus.publish(), entity(3))).isEqualTo(Opened.one(entity(4)));
+  }
+
+  /** A small letter gives only the name. The attributes lie beside it, as in flat JSON. */
+  private void revise(char party, int revision, long entity) {
+    String name =
+        party == '-' ? "Unknown" : "Bb".indexOf(party) < 0 ? "Maria Okafor" : "Wei Dorsen";
+    String facts =
+        switch (party) {
+          case 'A' -> ",'birth_date':'1941-03-17','identifier':'P18273645'";
+          case 'B', 'N' -> ",'birth_date':'1996-11-02','identifier':'X99004411'";
+          default -> "";
+        };
+    byte[] json =
+        "{'id':'a','type':'person','name':'%s','revision':%d%s}"
+            .formatted(name, revision, facts)
+            .replace('\'', '"')
+            .getBytes(StandardCharsets.UTF_8);
+    corpus.supersede("a");
+    corpus.put(MentionJson.parse(json, 0, json.length), entity);
+    corpus.publish();
+  }
+
+  @Test
+  void aRecountAfterALossMakesNoIdMoreCertain() {
+    putAll(1, "father");
+    corpus.publish();
+    putAll(1, "son", "son again");
+    corpus.publish();
+    putAll(2, "father");
+    putAll(3, "son", "son again");
+    putAll(4, "merged");
+    corpus.publish();
+    putAll(2, "merged");
+    corpus.publish();
+    corpus.workers.run(
+        (shard, exchange, counters) -> {
+          for (String id : List.of("son", "son again")) {
+            if (shard.sharding().shardOf(ShardLookup.keyOf(id)) == shard.index()) {
+              shard.delete(InferenceTables.FORMER_IDS, ShardLookup.keyOf(id));
+            }
+          }
+        });
+
+    for (int salvage = 0; salvage < 2; salvage++) {
+      IdHistoryRecount.afterLoss(corpus.workers, 0);
+      assertThat(opened(corpus.publish(), entity(1)).candidates()).containsExactly(entity(2));
+      assertThat(opened(corpus.publish(), entity(4))).isEqualTo(Opened.one(entity(2)));
+    }
+    putAll(5, "father");
+    assertThat(opened(corpus.publish(), entity(1)).candidates()).containsExactly(entity(5));
   }
 
   @Test

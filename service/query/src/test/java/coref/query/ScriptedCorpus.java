@@ -95,6 +95,15 @@ public final class ScriptedCorpus implements AutoCloseable {
             InferenceTables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes()));
   }
 
+  /** Keeps the present body of the id, if it has one, as admission does before a revision. */
+  void supersede(String id) {
+    if (mentions.containsKey(id)) {
+      byte[] row = rowOf(mentions.get(id));
+      long key = Sharding.colocatedKey(ShardLookup.keyOf(id), Hashes.of(row));
+      writes.add(new Write(InferenceTables.SUPERSEDED, key, row));
+    }
+  }
+
   void reject(Mention loser) {
     long key = Sharding.colocatedKey(ShardLookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
     writes.add(new Write(InferenceTables.CONFLICTS, key, rowOf(loser)));

@@ -1,8 +1,9 @@
 package coref.inference.schema;
 
 /**
- * A period in which an id named a mention. Negative epochs stand for snapshots that an upgrade has
- * inferred, whose true epochs are not known.
+ * A period in which an id named a mention. Negative epochs stand for snapshots before a
+ * renumbering, and far lower ones for those that an upgrade has inferred, whose true epochs are not
+ * known.
  *
  * @param since the first epoch of the period
  * @param until the first epoch after it
@@ -31,6 +32,11 @@ public record FormerId(long id, long since, long until, long party) {
   /** One inferred snapshot of the id, which is before all others and has this number. */
   public static FormerId inferred(long id, long number) {
     return new FormerId(id, 2 * FIRST_MERGE + number, 2 * FIRST_MERGE + number + 1);
+  }
+
+  /** Whether the end of a period is the epoch of a snapshot, and not one that was inferred. */
+  public static boolean isDated(long epoch) {
+    return epoch != 0 && epoch > FIRST_MERGE / 2;
   }
 
   public boolean isCorrected() {

@@ -75,7 +75,7 @@ public record FormerIds(long since, long correctedFrom, List<FormerId> periods) 
 
   public byte[] toRow() {
     ByteWriter row = new ByteWriter(16);
-    if (periods.isEmpty() && correctedFrom == FormerId.UNCORRECTED) {
+    if (periods.isEmpty() && since >= 0 && correctedFrom == FormerId.UNCORRECTED) {
       return row.varint(since).toBytes();
     }
     row.key(MARKER).varint(since).varint(correctedFrom);

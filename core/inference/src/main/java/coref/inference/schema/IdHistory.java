@@ -276,7 +276,7 @@ public final class IdHistory {
   /** A gap after the snapshots that an upgrade has inferred is no retirement. */
   public boolean wasRetiredAt(long epoch) {
     int view = viewAt(epoch);
-    return view >= 0 && views.get(view).size == 0 && views.get(view).start > 0;
+    return view >= 0 && views.get(view).size == 0 && FormerId.isDated(views.get(view).start);
   }
 
   /**

@@ -135,6 +135,12 @@ public record InferenceTables(
    */
   public static final Table AMBIGUOUS_FILINGS = new Table(73, "ambiguous filings", Kind.PACKED);
 
+  /**
+   * From a restore to a time until its first epoch: the ids that skipped snapshots have made
+   * ambiguous, each with the epoch before those.
+   */
+  public static final Table IDS_IN_DOUBT = new Table(80, "ids in doubt", Kind.PACKED);
+
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
       List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_HISTORIES);

@@ -2,11 +2,13 @@ package coref.distributor.backup;
 
 import coref.common.WallClock;
 import coref.distributor.checkpoint.Checkpoint;
+import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.ids.SkippedSnapshots;
 import coref.model.mentions.Mention;
 import coref.store.Storage;
 import coref.store.backup.AccessRestore;
@@ -151,8 +153,31 @@ public record BackupRestorer(
                 .withPins(List.of())
                 .with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending)
                 .withTuning(tuningOf(plan, backup)));
+    base = withIdsInDoubt(base, later, newest, plan);
     new LastRestore(plan.newest().number(), epoch, WallClock.OF_PROCESS.millis()).writeTo(backup);
     return base;
+  }
+
+  /** A later backup that is damaged must not keep an earlier time from being restored. */
+  private Manifest withIdsInDoubt(
+      Manifest base, LaterRecord later, Manifest newest, RestorePlan plan) throws IOException {
+    SkippedSnapshots skipped = new SkippedSnapshots(plan.base().epoch(), plan.reached().epoch());
+    if (skipped.reached() <= skipped.base() + 1 || !newest.provenance().format().hasIdHistories()) {
+      return base;
+    }
+    List<Long> ids;
+    try {
+      ids = later.read(newest, skipped::findAmbiguousIds);
+    } catch (BackupRefusedException e) {
+      LOG.warn("The newest backup cannot tell which ids became ambiguous: {}", e.getMessage());
+      return base;
+    }
+    if (ids.isEmpty()) {
+      return base;
+    }
+    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, base);
+    passes.run(pipeline -> pipeline.run(skipped.note(ids)));
+    return passes.result(base.resolution(), base.provenance());
   }
 
   /** One that is already rescoring takes a request for its own. */

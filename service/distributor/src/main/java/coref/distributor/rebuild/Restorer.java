@@ -15,6 +15,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.ids.BackdateIdsStage;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
@@ -77,6 +78,7 @@ final class Restorer {
   private long lastTicket;
   private long erased;
   private boolean hasMergeSides;
+  private boolean hasIdHistories;
   private int modelFormat;
   private Tuning tuning = Tuning.NONE;
 
@@ -128,8 +130,13 @@ final class Restorer {
             .reports(RowImporter.REVOKED)
             .stream()
             .collect(toSet()));
-    if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.ID_HISTORIES.label()).isEmpty())) {
+    if (!hasIdHistories) {
       passes.addIdHistories(ResolutionState.EMPTY, hasMergeSides);
+    }
+    if (claim().epoch() >= epoch) {
+      var backdating =
+          new BackdateIdsStage(ResolutionState.EMPTY.generation(), claim().epoch() + 1);
+      passes.run(workers -> workers.run(backdating));
     }
     if (!FormatVersions.namesSourcesOfFilings(modelFormat)) {
       passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
@@ -286,6 +293,7 @@ final class Restorer {
           stored.get(RowImporter.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
     }
     hasMergeSides |= stored.get(RowImporter.MERGE_SIDES) > 0;
+    hasIdHistories |= stored.get(RowImporter.HISTORIES) > 0;
     erased += stored.get(CounterNames.ERASED);
     for (long ticket : stored.reports(RowImporter.HIGHEST_TICKET)) {
       lastTicket = Math.max(lastTicket, ticket);

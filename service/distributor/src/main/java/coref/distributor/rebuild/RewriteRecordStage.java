@@ -102,6 +102,9 @@ record RewriteRecordStage(
     if (rows.hasHoles(InferenceTables.SUPERSEDED) || rows.hasHoles(InferenceTables.CONFLICTS)) {
       list.add("old-bodies", shard);
     }
+    if (listsSurvivors(rows) && rows.hasHoles(InferenceTables.WITHDRAWALS)) {
+      list.add("withdrawals", shard);
+    }
     if (rows.hasHoles(IndexTables.HISTORY)) {
       list.add("changes", shard);
     }

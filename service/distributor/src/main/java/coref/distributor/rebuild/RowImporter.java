@@ -12,6 +12,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerIds;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
@@ -37,6 +38,9 @@ final class RowImporter {
 
   /** How many sides of merges an export from before the histories of ids has. */
   static final String MERGE_SIDES = "merge_sides_imported";
+
+  /** How many histories of ids an export has. Those of a record before format 10 are empty. */
+  static final String HISTORIES = "id_histories_imported";
 
   private static final Channel<byte[]> REDIRECTS = Channel.ofBytes("imported_redirects");
 
@@ -239,7 +243,13 @@ final class RowImporter {
           (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, counters)));
       exchange.forEach(
           REDIRECTS, (retired, row) -> shard.put(InferenceTables.REDIRECTS, retired, row));
-      exchange.forEach(ID_HISTORIES, (id, row) -> shard.put(InferenceTables.ID_HISTORIES, id, row));
+      exchange.forEach(
+          ID_HISTORIES,
+          (id, row) -> {
+            IdHistory history = IdHistory.fromRow(id, row);
+            history.store(shard);
+            counters.add(HISTORIES, history.views().isEmpty() ? 0 : 1);
+          });
       exchange.forEach(
           ImportedFormerIds.CHANNEL,
           (key, line) -> {

@@ -102,7 +102,7 @@ public record ExportLinesQuery(
         || ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
   }
 
-  private Table table() {
+  Table table() {
     return switch (file) {
       case MENTIONS, ASSIGNMENTS, LOADED -> InferenceTables.MENTIONS;
       case REDIRECTS -> InferenceTables.REDIRECTS;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** A line of {@link ExportFile#FORMER_IDS}. */
 public record FormerIdsLine(String mention, FormerIds ids) {
-  private static final Pattern SINCE = Pattern.compile("[0-9]{1,18}");
+  private static final Pattern SINCE = Pattern.compile("-?[0-9]{1,18}");
   private static final Pattern PERIOD =
       Pattern.compile(
           "(?<id>\\w+)(:(?<since>-?[0-9]{1,18}):(?<until>-?[0-9]{1,18})(:(?<party>[0-9a-f]{1,12}))?"

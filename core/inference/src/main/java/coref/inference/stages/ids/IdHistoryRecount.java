@@ -64,8 +64,21 @@ public final class IdHistoryRecount {
 
   /** Also counts the ids that erased mentions have left after that epoch, as the log tells. */
   static void run(Workers workers, int generation, long loggedSince) {
+    run(workers, generation, loggedSince, /* afterLoss= */ false);
+  }
+
+  /**
+   * The same when mentions or their former ids may be lost, which must make no answer more certain.
+   * A retired id opens one entity only if its surviving redirect did, and the mentions that its
+   * surviving history has counted and that are missing now count for nobody.
+   */
+  public static void afterLoss(Workers workers, int generation) {
+    run(workers, generation, NO_LOG, /* afterLoss= */ true);
+  }
+
+  private static void run(Workers workers, int generation, long loggedSince, boolean afterLoss) {
     workers.run(new SendPeriodsStage(generation, loggedSince));
-    workers.run(new CountPeriodsStage());
+    workers.run(new CountPeriodsStage(afterLoss));
     workers.run(new StoreAliasesStage());
   }
 
@@ -81,7 +94,8 @@ public final class IdHistoryRecount {
           InferenceTables.FORMER_IDS,
           (handle, row) -> {
             for (FormerId former : FormerIds.fromRow(row).periods()) {
-              if (former.until() > 0 && damaged.contains(shard.sharding().shardOf(former.id()))) {
+              if (FormerId.isDated(former.until())
+                  && damaged.contains(shard.sharding().shardOf(former.id()))) {
                 exchange.send(LEFT_IDS, former.id());
               }
             }
@@ -209,7 +223,7 @@ public final class IdHistoryRecount {
     }
   }
 
-  private record CountPeriodsStage() implements Stage.MailDriven {
+  private record CountPeriodsStage(boolean afterLoss) implements Stage.MailDriven {
     @Override
     public Channels channels() {
       return new Channels().reads(Counted.CHANNEL).sends(IdHistoryUpdates.Alias.CHANNEL);
@@ -225,8 +239,12 @@ public final class IdHistoryRecount {
             if (hadRow) {
               addGone(IdHistory.of(shard, id), periods);
             }
+            boolean isRetired = periods.stream().noneMatch(Counted::isOpen);
+            if (afterLoss && isRetired) {
+              addDoubt(IdHistory.of(shard, id), Redirect.of(shard, id), periods);
+            }
             IdHistory history = historyOf(id, periods);
-            if (periods.stream().noneMatch(Counted::isOpen)) {
+            if (isRetired) {
               Redirect redirect = IdRule.opens(history);
               redirect.store(shard, id);
               IdHistoryUpdates.sendAlias(
@@ -238,6 +256,29 @@ public final class IdHistoryRecount {
               shard.delete(InferenceTables.ID_HISTORIES, id);
             }
           });
+    }
+
+    /** Adds mentions that count for nobody, which later counts keep as they keep erased ones. */
+    private static void addDoubt(IdHistory old, Redirect stored, List<Counted> periods) {
+      IdHistory counted = historyOf(old.id(), periods);
+      if (IdRule.opens(counted).successor() == EntityIds.NONE) {
+        return;
+      }
+      long missing = largestView(old) - largestView(counted);
+      if (stored == null || stored.successor() == EntityIds.NONE) {
+        // No entity has half of a snapshot that is unknown.
+        FormerId unknown = FormerId.inferred(old.id(), 0);
+        periods.add(new Counted(1, unknown.since(), Role.GONE, unknown.until(), EntityIds.NONE));
+      } else if (missing > 0) {
+        List<View> views = counted.views();
+        long since = views.get(views.size() - 2).start();
+        long until = views.get(views.size() - 1).start();
+        periods.add(new Counted(missing, since, Role.GONE, until, EntityIds.NONE));
+      }
+    }
+
+    private static long largestView(IdHistory history) {
+      return history.views().stream().mapToLong(View::size).max().orElse(0);
     }
 
     /** Only the id's own row knows of the mentions that were erased or corrected. */

@@ -41,8 +41,8 @@ import java.util.Optional;
  * that decides ids: until here they are provisional.
  *
  * <p>Each id whose mentions have moved claims the entity that it now opens. An entity keeps its id
- * if it may show it, as nearly all may. The others are renamed, which changes no score. No history
- * is written here, since {@link IdHistoryUpdates} needs the final ids.
+ * if it may show it, as nearly all may. The others are renamed, which changes no score. The epoch
+ * is not added to the histories here, since {@link IdHistoryUpdates} needs the final ids.
  */
 public final class SettleIds {
   /** How many entities took another id. */
@@ -63,7 +63,7 @@ public final class SettleIds {
   public static final Plan<SettleIds> PLAN =
       named(
           "settle the ids",
-          stage(SendMovesStage.class, ids -> new SendMovesStage(ids.context)),
+          stage(SendMovesStage.class, ids -> new SendMovesStage(ids.context, ids.sizes)),
           AWAIT,
           stopIf("no published mention has moved", ids -> ids.results.get(SENT) == 0),
           stage(ClaimEntitiesStage.class, ids -> new ClaimEntitiesStage(ids.sizes)),
@@ -142,7 +142,7 @@ public final class SettleIds {
     return results.get(RENAMED);
   }
 
-  private record SendMovesStage(RoundContext context) implements Stage {
+  private record SendMovesStage(RoundContext context, PublishedSizes sizes) implements Stage {
     @Override
     public Channels channels() {
       return new Channels().maySend(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
@@ -150,7 +150,8 @@ public final class SettleIds {
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      if (MoveReports.send(new ShardLookup(shard, context.tables()), exchange)) {
+      boolean hasDoubts = SkippedSnapshots.settle(shard, sizes, exchange);
+      if (MoveReports.send(new ShardLookup(shard, context.tables()), exchange) || hasDoubts) {
         counters.add(SENT, 1);
       }
     }

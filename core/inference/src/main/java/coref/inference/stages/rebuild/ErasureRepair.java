@@ -11,7 +11,6 @@ import coref.model.mentions.BodyErasureId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -23,7 +22,7 @@ import java.util.Set;
  * @param requested other ids that somebody has asked to erase. The request may have been refused,
  *     or be from before acknowledgements were kept
  * @param allEntitiesSurvive whether a mention that no entity lists was certainly in none
- * @param ordersAreLost whether part of the trail is gone, so that only the entities can tell
+ * @param ordersAreLost whether part of the trail is gone, so that an erasure may have left no proof
  */
 public record ErasureRepair(
     Set<String> acknowledged,
@@ -54,13 +53,6 @@ public record ErasureRepair(
           lost.add("maybe-erased", id);
         }
       }
-    }
-    if (allEntitiesSurvive && ordersAreLost) {
-      List<String> unlisted = new ArrayList<>();
-      shard.scan(
-          InferenceTables.MENTIONS,
-          (handle, body) -> members.contains(handle) || unlisted.add(ShardLookup.idOf(body)));
-      unlisted.forEach(id -> markErased(id, shard, lookup));
     }
     LongArrayList erased = new LongArrayList();
     shard.scan(

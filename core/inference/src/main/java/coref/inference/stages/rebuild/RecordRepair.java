@@ -100,7 +100,7 @@ public record RecordRepair(
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
-    IdHistoryRecount.run(workers, resolution.generation());
+    IdHistoryRecount.afterLoss(workers, resolution.generation());
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers, resolution.generation()));
@@ -275,6 +275,10 @@ public record RecordRepair(
       if (damaged) {
         WithdrawalRepair.apply(shard, lookup, members);
         erasures.apply(shard, lookup, members, lost, counters);
+        if (erasures.allEntitiesSurvive()) {
+          String line = erasures.ordersAreLost() ? "withdrawn-or-erased" : "withdrawn";
+          WithdrawalRepair.withholdUnlisted(shard, lookup, members, id -> lost.add(line, id));
+        }
         shard.clear(InferenceTables.UNSETTLED); // A lost segment may have deleted these rows.
         SubEntityExpander.clear(shard); // The marked mentions may be lost.
       }

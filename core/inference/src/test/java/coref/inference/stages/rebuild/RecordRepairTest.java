@@ -14,9 +14,11 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
+import coref.inference.schema.Presence;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
 import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
@@ -34,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordRepairTest {
   private static final ErasureRepair NO_ERASURES =
-      new ErasureRepair(Set.of(), Set.of(), true, false);
+      new ErasureRepair(Set.of(), Set.of(), /* allEntitiesSurvive= */ false, false);
 
   /** Either may be out of date: the assignment of the one, or the quarantine of the other. */
   @ParameterizedTest
@@ -90,8 +92,33 @@ final class RecordRepairTest {
     assertThat(repairBeside(new EntityMembers(new long[] {0, 1}, List.of()))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMentionThatNoEntityListsIsWithheldAndNeverErased(boolean ordersAreLost) throws IOException {
+    List<String> list =
+        repairBeside(
+            new EntityMembers(new long[] {0}, List.of()),
+            new ErasureRepair(Set.of(), Set.of(), /* allEntitiesSurvive= */ true, ordersAreLost),
+            (shard, exchange, counters) -> {
+              ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
+              assertThat(lookup.isWithdrawn(1)).isTrue();
+              assertThat(lookup.isErased(1)).isFalse();
+              Presence presence = Withdrawal.at(shard, 1).presenceWith(lookup.bestBody(1));
+              assertThat(presence.isOut(0)).isTrue();
+              assertThat(presence.isOut(1)).as("in a higher revision").isFalse();
+              assertThat(presence.afterSend(1).isOut(0)).as("after a later load").isFalse();
+            });
+
+    assertThat(list).containsExactly(ordersAreLost ? "withdrawn-or-erased\tm1" : "withdrawn\tm1");
+  }
+
   /** The list for two mentions that are assigned to an entity with this row, or with none. */
   private static List<String> repairBeside(EntityMembers members) throws IOException {
+    return repairBeside(members, NO_ERASURES, (shard, exchange, counters) -> {});
+  }
+
+  private static List<String> repairBeside(
+      EntityMembers members, ErasureRepair erasures, Stage check) throws IOException {
     ByteWriter out = new ByteWriter();
     if (members != null) {
       members.writeTo(out);
@@ -116,7 +143,8 @@ final class RecordRepairTest {
           });
       Counters lost =
           new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
-              .run(workers, NO_ERASURES, List.of(), Map.of());
+              .run(workers, erasures, List.of(), Map.of());
+      workers.run(check);
       List<String> list = new ArrayList<>();
       for (byte[] part : lost.reports(LossList.PARTS)) {
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(part))) {

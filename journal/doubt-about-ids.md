@@ -1,0 +1,26 @@
+# Doubt about an id is a snapshot that nobody has half of
+
+[The rule for ids](one-rule-for-ids.md) needs every snapshot that showed an id. A salvage loses some, and a restore to a time skips some. Both then judged by the rest, so an id that had answered 300 opened the smaller party.
+
+## Options
+
+They were weighed by reading; only the last was built.
+
+| option | why not |
+| --- | --- |
+| Store an ambiguous redirect | The next move of any of its mentions computes the redirect again from the history |
+| A flag in the history | A new format, and a condition in the rule, the recount and the export |
+| Only keep the sizes of the surviving history | In the case that showed the bug, the history was lost with the same file |
+| Replay the log epoch by epoch | Exact, but it takes as long as the epochs took |
+| **Add mentions that count for nobody** | Chosen. Erased mentions are stored so already, so the rule, a later recount and an export need no change |
+
+## What is done
+
+- **Salvage.** A retired id that would open one entity gets an unknown snapshot, unless its redirect or the feed of changes survives and names a successor. If one does, the mentions that its history had counted and that are missing are added to its last snapshot.
+- **Restore to a time.** The newest backup names the ids that are ambiguous there, were retired by the time, and were shown for other mentions in a skipped snapshot. The restored epoch gives each an unknown snapshot, and renames its entity.
+
+## Costs, and what is left
+
+- After a salvage, an id that was merged in the lost epochs answers 300 with one candidate, for good.
+- A restore to a time that skips a snapshot also downloads the record files of the newest backup that its base lacks. If those are damaged, it logs that and goes on as before.
+- An id that is still live after a salvage or such a restore has forgotten the sizes that it had in between. So has one whose parts rejoined before the newest backup.
