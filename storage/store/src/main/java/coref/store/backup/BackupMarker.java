@@ -16,7 +16,11 @@ public record BackupMarker(int format, String owner) {
   /** Backups of this format have no catalog. */
   static final int LISTED_FORMAT = 1;
 
-  public static final int FORMAT = 2;
+  /**
+   * It rises with each release whose files an earlier one cannot read. The users and the trail are
+   * copied between backups, so the format of the snapshots does not keep that release out.
+   */
+  public static final int FORMAT = 3;
 
   private static final String CLAIM = " #";
 
