@@ -92,9 +92,10 @@ public record FormerIds(long since, long correctedFrom, List<FormerId> periods) 
     }
   }
 
-  /** For a salvage: the mention has left this id, and the record of when it did so is lost. */
-  public FormerIds afterLeaving(long id) {
-    return new FormerIds(since + 1, plus(new FormerId(id, since, since + 1)).periods);
+  /** For a salvage: the mention had left this id by that epoch, and the record of when is lost. */
+  public FormerIds afterLeaving(long id, long epoch) {
+    long until = Math.max(since + 1, epoch);
+    return new FormerIds(until, plus(new FormerId(id, since, until)).periods);
   }
 
   public FormerIds plus(FormerId period) {

@@ -138,7 +138,8 @@ final class RecordSalvager {
     RebuildPassExecutor passes =
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     RecordRepair repair =
-        new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()), liveIds);
+        new RecordRepair(
+            published.resolution(), published.epoch(), Set.copyOf(damaged.keySet()), liveIds);
     if (!logged.streams().equals(Cut.EMPTY)) {
       var admission =
           new ResumeAdmissionStage(

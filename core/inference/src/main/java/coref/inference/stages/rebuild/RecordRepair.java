@@ -58,11 +58,12 @@ import java.util.TreeMap;
  * gets a new entity. Mentions whose last surviving id has been retired get a new one together. The
  * caller must have dropped the entities and pages of any shard that has lost some of them.
  *
+ * @param epoch that of the damaged snapshot. A move whose record is lost is dated to it
  * @param damaged the shards that have lost segments of their record
  * @param liveIds for shards that have lost files, a table with a row for each live entity
  */
 public record RecordRepair(
-    ResolutionState resolution, Set<Integer> damaged, Map<Integer, Table> liveIds)
+    ResolutionState resolution, long epoch, Set<Integer> damaged, Map<Integer, Table> liveIds)
     implements Serializable {
   /** Counts the lost mentions whose entities are listed. */
   public static final String LISTED_MENTIONS = "listed_mentions";
@@ -261,7 +262,12 @@ public record RecordRepair(
             members.add(handle);
             Assignment stored = lookup.assignment(handle);
             if (stored != null && stored.entity() != entity) {
-              FormerIds.of(shard, handle).afterLeaving(stored.entity()).store(shard, handle);
+              FormerIds.of(shard, handle)
+                  .afterLeaving(stored.entity(), repair.epoch)
+                  .store(shard, handle);
+            } else if (stored == null && isUndated(handle, shard)) {
+              // Else it would count in the snapshots that showed the id for others alone.
+              new FormerIds(repair.epoch, List.of()).store(shard, handle);
             }
             if (stored == null || stored.entity() != entity) {
               shard.put(
@@ -309,6 +315,13 @@ public record RecordRepair(
       if (damaged) {
         reportLost(shard, exchange);
       }
+    }
+
+    /** Whether no surviving row says that the mention was in an earlier snapshot. */
+    private boolean isUndated(long handle, Shard shard) {
+      return shard.get(InferenceTables.FORMER_IDS, handle) == null
+          && shard.get(InferenceTables.of(1 - repair.resolution.generation()).assignments(), handle)
+              == null;
     }
 
     /** Rows from before a refit or a rebuild have their assignments there. Null if it has none. */
@@ -499,7 +512,7 @@ public record RecordRepair(
             long stored = lookup.assignment(handle).entity();
             long id = placement.entity;
             if (id != stored) {
-              FormerIds.of(shard, handle).afterLeaving(stored).store(shard, handle);
+              FormerIds.of(shard, handle).afterLeaving(stored, repair.epoch).store(shard, handle);
               repair.assignNewEntity(handle, id, shard, lost);
             } else if (inDoubt[0]++ < most) {
               lost.add(

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** A replay trusts today's rule for a log of the rule's version, so the two change together. */
 final class RuleVersionTest {
-  private static final long CHECKSUM = 3713304611L;
+  private static final long CHECKSUM = 898224995L;
 
   @Test
   void theRuleForStrangersIsThatOfItsVersion() throws IOException {

@@ -60,7 +60,7 @@ final class RecordRepairTest {
             }
           });
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard), Map.of())
+      new RecordRepair(ResolutionState.EMPTY, 1, Set.of(damagedShard), Map.of())
           .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
@@ -142,7 +142,7 @@ final class RecordRepairTest {
             }
           });
       Counters lost =
-          new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
+          new RecordRepair(ResolutionState.EMPTY, 1, Set.of(0), Map.of())
               .run(workers, erasures, List.of(), Map.of());
       workers.run(check);
       List<String> list = new ArrayList<>();
@@ -173,7 +173,7 @@ final class RecordRepairTest {
                 assertThat(SubEntityExpander.marked(shard)).hasSize(1);
               }));
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
+      new RecordRepair(ResolutionState.EMPTY, 1, Set.of(0), Map.of())
           .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
