@@ -19,6 +19,8 @@ They were weighed by reading; only the last was built.
 - **Salvage.** A retired id that would open one entity gets an unknown snapshot, unless its redirect or the feed of changes survives and names a successor. If one does, the mentions that its history had counted and that are missing are added to its last snapshot. A mention whose arrival or move is lost is dated to the damaged epoch, so an id that is still in use keeps the snapshot from before it came.
 - **Restore to a time.** The newest backup names the ids that are ambiguous there, were retired by the time, and were shown for other mentions in a skipped snapshot. The restored epoch gives each an unknown snapshot, and renames its entity.
 
+The first version broke `salvage-revokes-a-merge-and-leaves-it-merged`: the entity that an ended merge had held together was found through the successors of its ids, which now had only candidates. Those are searched too.
+
 ## Costs, and what is left
 
 - After a salvage, an id that was merged in the lost epochs answers 300 with one candidate, for good.

@@ -9,9 +9,10 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Redirect;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 
 /**
  * Has the epoch after a {@link BindingRepair} search the entities of the decisions that have ended
@@ -33,12 +34,12 @@ final class FreedEntitySearch {
   }
 
   static void run(Workers workers, int generation) {
-    workers.run(new AnnounceStage(generation));
+    workers.run(new AnnounceStage());
     workers.run(new FindAssignedStage(generation));
     workers.run(new UnsettleStage());
   }
 
-  private record AnnounceStage(int generation) implements Stage.MailDriven {
+  private record AnnounceStage() implements Stage.MailDriven {
     @Override
     public Channels channels() {
       return new Channels().reads(REQUESTS).sends(ANNOUNCED_IDS);
@@ -46,13 +47,13 @@ final class FreedEntitySearch {
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       LongSet ids = new LongOpenHashSet();
       exchange.forEach(
           REQUESTS,
           (entity, none) -> {
             ids.add(entity);
-            ids.add(lookup.successor(entity));
+            Redirect redirect = Redirect.of(shard, entity);
+            ids.addAll(redirect == null ? List.of() : redirect.entities());
           });
       for (int other = 0; other < shard.sharding().shards() && !ids.isEmpty(); other++) {
         exchange.send(ANNOUNCED_IDS, shard.sharding().firstKey(other), ids.toLongArray());
