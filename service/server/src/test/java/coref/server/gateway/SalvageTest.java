@@ -676,7 +676,7 @@ class SalvageTest {
   }
 
   @Test
-  void anErasureOutlastsItsSegmentAndTheAuditTrailTogether() throws Exception {
+  void anErasureOfWhichNoProofIsLeftKeepsItsMentionOutAndIsListed() throws Exception {
     String erased = idsOnShard(1).get(0);
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     first = newest;
@@ -688,10 +688,16 @@ class SalvageTest {
 
     loseAllSinceTheFirstEpoch(1);
     lose(1, segment -> false);
-    assertThat(lines(salvage(), "orders")).hasSize(1);
+    List<List<String>> list = salvage();
 
-    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(lines(list, "orders")).hasSize(1);
+    assertThat(lines(list, "withdrawn-or-erased").map(line -> line.get(1))).containsExactly(erased);
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(404);
     assertThat(assignment()).hasSize(before.size() - 1);
+
+    fixture.client().erase(erased);
+    fixture.resolve(everything());
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
   }
 
   private void loseTheTrail() throws Exception {

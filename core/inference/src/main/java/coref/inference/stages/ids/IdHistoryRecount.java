@@ -40,6 +40,8 @@ public final class IdHistoryRecount {
   /** In place of the epoch after which the log of mentions is whole. */
   static final long NO_LOG = BucketLog.WITHIN_BUCKET;
 
+  private static final long NO_LOSS = -1;
+
   private IdHistoryRecount() {}
 
   /** Mentions that an id named in one period, and the entity that they count for. */
@@ -64,21 +66,23 @@ public final class IdHistoryRecount {
 
   /** Also counts the ids that erased mentions have left after that epoch, as the log tells. */
   static void run(Workers workers, int generation, long loggedSince) {
-    run(workers, generation, loggedSince, /* afterLoss= */ false);
+    run(workers, generation, loggedSince, NO_LOSS);
   }
 
   /**
    * The same when mentions or their former ids may be lost, which must make no answer more certain.
-   * A retired id opens one entity only if its surviving redirect did, and the mentions that its
-   * surviving history has counted and that are missing now count for nobody.
+   * A retired id is ambiguous if it was, or if no row survives that says where it led and when its
+   * mentions left. Missing mentions that its history has counted are kept as erased ones are.
+   *
+   * @param epoch to which the repair has dated the moves whose record is lost
    */
-  public static void afterLoss(Workers workers, int generation) {
-    run(workers, generation, NO_LOG, /* afterLoss= */ true);
+  public static void afterLoss(Workers workers, int generation, long epoch) {
+    run(workers, generation, NO_LOG, epoch);
   }
 
-  private static void run(Workers workers, int generation, long loggedSince, boolean afterLoss) {
+  private static void run(Workers workers, int generation, long loggedSince, long lostIn) {
     workers.run(new SendPeriodsStage(generation, loggedSince));
-    workers.run(new CountPeriodsStage(afterLoss));
+    workers.run(new CountPeriodsStage(lostIn));
     workers.run(new StoreAliasesStage());
   }
 
@@ -223,7 +227,7 @@ public final class IdHistoryRecount {
     }
   }
 
-  private record CountPeriodsStage(boolean afterLoss) implements Stage.MailDriven {
+  private record CountPeriodsStage(long lostIn) implements Stage.MailDriven {
     @Override
     public Channels channels() {
       return new Channels().reads(Counted.CHANNEL).sends(IdHistoryUpdates.Alias.CHANNEL);
@@ -240,7 +244,7 @@ public final class IdHistoryRecount {
               addGone(IdHistory.of(shard, id), periods);
             }
             boolean isRetired = periods.stream().noneMatch(Counted::isOpen);
-            if (afterLoss && isRetired) {
+            if (lostIn != NO_LOSS && isRetired) {
               addDoubt(IdHistory.of(shard, id), Redirect.of(shard, id), periods);
             }
             IdHistory history = historyOf(id, periods);
@@ -258,14 +262,16 @@ public final class IdHistoryRecount {
           });
     }
 
-    /** Adds mentions that count for nobody, which later counts keep as they keep erased ones. */
-    private static void addDoubt(IdHistory old, Redirect stored, List<Counted> periods) {
+    /** Adds mentions that are gone, which later counts keep. */
+    private void addDoubt(IdHistory old, Redirect stored, List<Counted> periods) {
       IdHistory counted = historyOf(old.id(), periods);
       if (IdRule.opens(counted).successor() == EntityIds.NONE) {
         return;
       }
       long missing = largestView(old) - largestView(counted);
-      if (stored == null || stored.successor() == EntityIds.NONE) {
+      Redirect known = stored == null ? Redirect.NOWHERE : stored;
+      boolean isUndated = periods.stream().anyMatch(it -> it.until >= lostIn);
+      if (known.isAmbiguous() || (known.successor() == EntityIds.NONE && isUndated)) {
         // No entity has half of a snapshot that is unknown.
         FormerId unknown = FormerId.inferred(old.id(), 0);
         periods.add(new Counted(1, unknown.since(), Role.GONE, unknown.until(), EntityIds.NONE));
@@ -273,7 +279,7 @@ public final class IdHistoryRecount {
         List<View> views = counted.views();
         long since = views.get(views.size() - 2).start();
         long until = views.get(views.size() - 1).start();
-        periods.add(new Counted(missing, since, Role.GONE, until, EntityIds.NONE));
+        periods.add(new Counted(missing, since, Role.GONE, until, known.successor()));
       }
     }
 

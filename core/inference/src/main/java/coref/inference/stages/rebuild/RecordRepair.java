@@ -101,7 +101,7 @@ public record RecordRepair(
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
-    IdHistoryRecount.afterLoss(workers, resolution.generation());
+    IdHistoryRecount.afterLoss(workers, resolution.generation(), epoch);
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers, resolution.generation()));
