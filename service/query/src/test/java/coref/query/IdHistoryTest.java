@@ -219,7 +219,7 @@ final class IdHistoryTest {
         });
 
     for (int salvage = 0; salvage < 2; salvage++) {
-      IdHistoryRecount.afterLoss(corpus.workers, 0, /* epoch= */ 4);
+      IdHistoryRecount.afterLoss(corpus.workers, 0);
       assertThat(opened(corpus.publish(), entity(1)).candidates()).containsExactly(entity(2));
       assertThat(opened(corpus.publish(), entity(4))).isEqualTo(Opened.one(entity(2)));
     }

@@ -40,8 +40,6 @@ public final class IdHistoryRecount {
   /** In place of the epoch after which the log of mentions is whole. */
   static final long NO_LOG = BucketLog.WITHIN_BUCKET;
 
-  private static final long NO_LOSS = -1;
-
   private IdHistoryRecount() {}
 
   /** Mentions that an id named in one period, and the entity that they count for. */
@@ -66,23 +64,17 @@ public final class IdHistoryRecount {
 
   /** Also counts the ids that erased mentions have left after that epoch, as the log tells. */
   static void run(Workers workers, int generation, long loggedSince) {
-    run(workers, generation, loggedSince, NO_LOSS);
+    run(workers, generation, loggedSince, /* afterLoss= */ false);
   }
 
-  /**
-   * The same when mentions or their former ids may be lost, which must make no answer more certain.
-   * A retired id is ambiguous if it was, or if no row survives that says where it led and when its
-   * mentions left. Missing mentions that its history has counted are kept as erased ones are.
-   *
-   * @param epoch to which the repair has dated the moves whose record is lost
-   */
-  public static void afterLoss(Workers workers, int generation, long epoch) {
-    run(workers, generation, NO_LOG, epoch);
+  /** The same when former ids may be lost: an id whose redirect is ambiguous stays so. */
+  public static void afterLoss(Workers workers, int generation) {
+    run(workers, generation, NO_LOG, /* afterLoss= */ true);
   }
 
-  private static void run(Workers workers, int generation, long loggedSince, long lostIn) {
+  private static void run(Workers workers, int generation, long loggedSince, boolean afterLoss) {
     workers.run(new SendPeriodsStage(generation, loggedSince));
-    workers.run(new CountPeriodsStage(lostIn));
+    workers.run(new CountPeriodsStage(afterLoss));
     workers.run(new StoreAliasesStage());
   }
 
@@ -227,7 +219,7 @@ public final class IdHistoryRecount {
     }
   }
 
-  private record CountPeriodsStage(long lostIn) implements Stage.MailDriven {
+  private record CountPeriodsStage(boolean afterLoss) implements Stage.MailDriven {
     @Override
     public Channels channels() {
       return new Channels().reads(Counted.CHANNEL).sends(IdHistoryUpdates.Alias.CHANNEL);
@@ -244,8 +236,8 @@ public final class IdHistoryRecount {
               addGone(IdHistory.of(shard, id), periods);
             }
             boolean isRetired = periods.stream().noneMatch(Counted::isOpen);
-            if (lostIn != NO_LOSS && isRetired) {
-              addDoubt(IdHistory.of(shard, id), Redirect.of(shard, id), periods);
+            if (afterLoss && isRetired) {
+              addDoubt(id, Redirect.of(shard, id), periods);
             }
             IdHistory history = historyOf(id, periods);
             if (isRetired) {
@@ -262,29 +254,13 @@ public final class IdHistoryRecount {
           });
     }
 
-    /** Adds mentions that are gone, which later counts keep. */
-    private void addDoubt(IdHistory old, Redirect stored, List<Counted> periods) {
-      IdHistory counted = historyOf(old.id(), periods);
-      if (IdRule.opens(counted).successor() == EntityIds.NONE) {
-        return;
-      }
-      long missing = largestView(old) - largestView(counted);
-      Redirect known = stored == null ? Redirect.NOWHERE : stored;
-      boolean isUndated = periods.stream().anyMatch(it -> it.until >= lostIn);
-      if (known.isAmbiguous() || (known.successor() == EntityIds.NONE && isUndated)) {
-        // No entity has half of a snapshot that is unknown.
-        FormerId unknown = FormerId.inferred(old.id(), 0);
+    /** Adds an unknown snapshot, of which no entity has half. Later counts keep it. */
+    private static void addDoubt(long id, Redirect stored, List<Counted> periods) {
+      boolean isInDoubt = stored != null && stored.isAmbiguous();
+      if (isInDoubt && IdRule.opens(historyOf(id, periods)).successor() != EntityIds.NONE) {
+        FormerId unknown = FormerId.inferred(id, 0);
         periods.add(new Counted(1, unknown.since(), Role.GONE, unknown.until(), EntityIds.NONE));
-      } else if (missing > 0) {
-        List<View> views = counted.views();
-        long since = views.get(views.size() - 2).start();
-        long until = views.get(views.size() - 1).start();
-        periods.add(new Counted(missing, since, Role.GONE, until, known.successor()));
       }
-    }
-
-    private static long largestView(IdHistory history) {
-      return history.views().stream().mapToLong(View::size).max().orElse(0);
     }
 
     /** Only the id's own row knows of the mentions that were erased or corrected. */

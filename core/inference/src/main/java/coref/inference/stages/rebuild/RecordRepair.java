@@ -80,6 +80,9 @@ public record RecordRepair(
   /** One message to an entity for each mention that it has lost. */
   private static final Channel<Void> LOST_MEMBERS = Channel.ofKeys("lost_members");
 
+  /** Tells an id the entity of a mention that has left it, of which move no record survives. */
+  private static final Channel<Long> LOST_MOVES = Channel.ofLong("lost_moves");
+
   /** The mentions in quarantine that share their entity. */
   private static final Channel<Void> NOT_ALONE = Channel.ofKeys("not_alone");
 
@@ -101,7 +104,7 @@ public record RecordRepair(
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
-    IdHistoryRecount.afterLoss(workers, resolution.generation(), epoch);
+    IdHistoryRecount.afterLoss(workers, resolution.generation());
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers, resolution.generation()));
@@ -249,7 +252,9 @@ public record RecordRepair(
       implements Stage {
     @Override
     public Channels channels() {
-      return new Channels().reads(MEMBER_OWNERS).sends(MemberReport.CHANNEL, LOST_MEMBERS);
+      return new Channels()
+          .reads(MEMBER_OWNERS)
+          .sends(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES);
     }
 
     @Override
@@ -262,6 +267,7 @@ public record RecordRepair(
             members.add(handle);
             Assignment stored = lookup.assignment(handle);
             if (stored != null && stored.entity() != entity) {
+              exchange.send(LOST_MOVES, stored.entity(), entity);
               FormerIds.of(shard, handle)
                   .afterLeaving(stored.entity(), repair.epoch)
                   .store(shard, handle);
@@ -410,15 +416,17 @@ public record RecordRepair(
     @Override
     public Channels channels() {
       return new Channels()
-          .reads(MemberReport.CHANNEL, LOST_MEMBERS)
+          .reads(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES)
           .sends(Placement.CHANNEL, NOT_ALONE);
     }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
+      LongSet assigned = new LongOpenHashSet();
       exchange.forEachKey(
           MemberReport.CHANNEL,
           (entity, reported) -> {
+            assigned.add(entity);
             boolean denies =
                 reported.stream().anyMatch(MemberReport::unconfirmed) && listsAll(entity, shard);
             List<MemberReport> members = new ArrayList<>();
@@ -446,6 +454,15 @@ public record RecordRepair(
               if (member.quarantined && members.size() > 1) {
                 exchange.send(NOT_ALONE, member.handle);
               }
+            }
+          });
+      exchange.forEach(
+          LOST_MOVES,
+          (id, entity) -> {
+            Redirect known = Redirect.of(shard, id);
+            // Whom the id was shown for before it was retired is lost too.
+            if (!assigned.contains(id) && (known == null || known.equals(Redirect.NOWHERE))) {
+              new Redirect(EntityIds.NONE, List.of(entity)).store(shard, id);
             }
           });
       Long2LongMap counts = new Long2LongRBTreeMap();
