@@ -31,6 +31,8 @@ OTHER_PLATFORM = re.compile(
 # Of ICU's encodings of several bytes, which are large, only those of Windows are kept. Java has the other usual ones.
 OTHER_ENCODING = re.compile(r"/(?!ibm-(942|943|1363|1373|1386)_)[^/]*\.cnv$")
 MAX_ENCODING_BYTES = 20_000
+# Parquet needs Hadoop's local files and codecs, but not its scheduler.
+YARN = "org/apache/hadoop/yarn/"
 
 
 class JarsHook(BuildHookInterface[WheelBuilderConfig]):
@@ -60,5 +62,5 @@ def copy_uncompressed(jar: Path, target: Path) -> None:
     with ZipFile(jar) as source, ZipFile(target, "w") as copy:
         for entry in source.infolist():
             is_rare_encoding = OTHER_ENCODING.search(entry.filename) and entry.file_size > MAX_ENCODING_BYTES
-            if not OTHER_PLATFORM.search(entry.filename) and not is_rare_encoding:
+            if not (OTHER_PLATFORM.search(entry.filename) or is_rare_encoding or entry.filename.startswith(YARN)):
                 copy.writestr(entry, source.read(entry), compress_type=ZIP_STORED)

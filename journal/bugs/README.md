@@ -29,6 +29,16 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A company's score went wrong when its stem turned common](accuracy/stem-turns-common.md)
 - [Filings that each named another branch left their company](accuracy/thousands-of-branches.md)
 - [A renamed person's identifier passed for a placeholder](accuracy/renamed-person-spoils-an-identifier.md)
+- [An address that the fit had not seen stayed rare](accuracy/agents-address-stays-rare.md)
+- [Thousands of namesakes became one entity by their common values](accuracy/common-name-collapses.md)
+- [A compound name counted twice](accuracy/compound-name-counts-twice.md)
+- [Mentions that were all corrected to the same values stayed apart](accuracy/mass-correction-stays-apart.md)
+- [A new register was joined to an old one by equal numbers](accuracy/new-register-joins-by-its-numbers.md)
+- [Late evidence did not part a party that had several sub-entities](accuracy/party-in-several-sub-entities.md)
+- [A placeholder identifier was missed, by chance or under a common name](accuracy/placeholder-identifier-is-missed.md)
+- [A settled snapshot held a false merge that its mentions disprove](accuracy/settled-with-a-false-merge.md)
+- [Standard wording, or an agent's address in a text, joined namesakes](accuracy/shared-wording-joins-namesakes.md)
+- [A name with two commas joined unrelated companies](accuracy/two-commas-join-companies.md)
 
 ## Backups
 
@@ -344,6 +354,12 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A namesake got an erased person's id](erasure/erased-entity-id-names-a-newcomer.md)
 - [An erased value stayed in a gateway's caches](erasure/erased-value-stays-in-a-cache.md)
 - [A retired id of a very large entity answered 404 while it had mentions](erasure/sample-of-a-retired-id-is-erased.md)
+- [A conflict kept a hash of an erased party](erasure/conflict-keeps-a-hash.md)
+- [A delta moves a relation out of an erasure (open in part)](erasure/delta-moves-a-relation.md)
+- [An entity's id lets a reader test a guess at an erased name (open)](erasure/entity-id-tells-a-name.md)
+- [An erased person stayed under other ids](erasure/erased-person-stays-under-other-ids.md)
+- [The feed omitted the erasure of a withdrawn mention](erasure/feed-omits-a-withdrawn-mention.md)
+- [A filing's id outlasted its erasure](erasure/filing-id-outlasts-its-erasure.md)
 
 ## Filings
 
@@ -358,6 +374,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A replay gave a party a second id](filings/replay-misses-an-own-id.md)
 - [A share that was taken over was read as a table](filings/taken-over-share-is-read-as-a-table.md)
 - [An older line did not bring back a dropped source's parties](filings/yesterdays-filing-does-not-return.md)
+- [An erased party was served under a namesake's id](filings/erased-party-passes-for-her-namesake.md)
+- [An erased party returned if her correction was in the erasure's epoch](filings/erased-party-returns-within-its-epoch.md)
+- [A replay numbered parties without seeing withdrawals](filings/replay-ignores-withdrawals.md)
+- [Only an admin saw that a party was withheld](filings/withheld-party-is-hidden.md)
 
 ## Queries
 
@@ -450,6 +470,22 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Lookalike letters, commas and provisional numbers](queries/lookalike-letters-hide-a-name.md)
 - [Lists of aliases used up the room of later names](queries/whole-alias-lists-crowd-out-names.md)
 - [Short English names passed for syllables, and some syllables did not](queries/middle-name-passes-for-a-syllable.md)
+- [Thousands of near namesakes hid a listed party](queries/cut-scan-clears-a-listed-party.md)
+- [An entity kept a name that only one of its mentions still had](queries/entity-keeps-a-rare-name.md)
+- [The party with exactly a row's name gave way to weaker names](queries/exact-name-gives-way-in-a-screening.md)
+- [A fifth alias with the right birth date reconciled with a score of 0](queries/fifth-alias-reconciles-with-score-zero.md)
+- [The holder of a row's identifier gave way to names with a score of 40](queries/holder-of-the-identifier-gives-way.md)
+- [Initials missed a name that is filed with the surname first](queries/initials-miss-a-name-filed-surname-first.md)
+- ["J" for "y" cleared a listed party](queries/j-for-y-clears-a-listed-party.md)
+- [A filter's open period or operator was dropped](queries/open-period-is-sought-as-one-year.md)
+- [An identifier was sought only under the row's own key](queries/passport-number-is-not-sought-as-a-passport.md)
+- [A period of birth was read as its first year](queries/period-of-birth-is-read-as-its-first-year.md)
+- [A screening cleared a listed party whose name was respelled and had a word less](queries/respelled-name-without-patronymic-is-cleared.md)
+- [A screening lacked a party that a search finds](queries/screening-misses-what-a-search-finds.md)
+- [A screening lacked the entity that the row joined once it was stored](queries/screening-omits-the-entity-that-a-row-joins.md)
+- [A search missed a name whose three words each differed in one letter](queries/three-respelled-words-are-not-found.md)
+- [A typo in each of two words cleared a listed party](queries/typo-in-each-word-clears-a-listed-party.md)
+- [A watchlist missed the merge of an entity that was younger than its `seen`](queries/watchlist-misses-a-merge-of-a-new-entity.md)
 
 ## Refits
 
@@ -722,6 +758,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A stalled gateway stored rows of a killed replacement](tables/stalled-replacement-adds-a-row.md)
 - [A withdrawal brought a mention back](tables/withdrawal-brings-a-mention-back.md)
 - [A conditional format replaced a cell's own](tables/workbook-takes-a-conditional-format-for-a-cells.md)
+- [A replacement on a busy service withdraws what a feed adds](tables/busy-replace-withdraws-what-a-feed-adds.md)
+- [A part followed the plan of a dead run](tables/part-follows-the-plan-of-a-dead-run.md)
+- [A body that had been replaced was dropped in silence](tables/replaced-body-is-dropped-in-silence.md)
 
 ## Upgrades
 
@@ -789,6 +828,11 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A delayed second try of a removal undid a later grant](users/late-second-try-of-a-removal.md)
 - [Another administrator's removal ended the pause of grants](users/removing-and-granting-holds-off-a-removal.md)
 - [A bound token could add to the filing of another source](users/bound-token-joins-another-filing.md)
+- [`audit --about` lost the readers of a merged entity](users/audit-forgets-readers-after-a-merge.md)
+- [`serve` made a reader's token the admin's](users/lesser-token-becomes-the-admin.md)
+- [A refused decision showed people to a user without `read`](users/refusal-shows-candidates.md)
+- [Withdrawals, purges by the deadline and listings of ids were not in the trail](users/removals-leave-no-entry.md)
+- [A watchlist outlived its owner](users/watchlist-outlives-its-owner.md)
 
 ## Voters
 
