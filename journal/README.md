@@ -48,6 +48,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Handing a data frame to the resolver](frames-as-parquet.md)
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
+- [Crowds of strangers: evidence that is not independent](crowds-of-strangers.md)
 - [Rereading the model](rereading-the-model.md)
 - [Long texts, and people who are much named](long-texts.md)
 - [Names in prose: much named companies, and short forms](names-in-prose.md)
@@ -106,6 +107,9 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Analysts**
 
+- [One way from a name to its candidates](one-way-to-candidates.md)
+- [Erasing bodies that are not served](erasing-unserved-bodies.md)
+- [Doubt about an id is a snapshot that nobody has half of](doubt-about-ids.md)
 - [Sources in answers](sources-in-answers.md)
 - [Decisions that hold by construction](decisions.md)
 - [Decisions on whole entities](decisions-on-entities.md)
