@@ -6,6 +6,7 @@ import coref.query.SearchRequest;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;
 import coref.query.screening.RowEvidence.Value;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.LongStream;
 
 /** Which of a row's values are sought. */
 final class RowValues {
@@ -64,7 +66,8 @@ final class RowValues {
             attr ->
                 AttributeTerms.partsOf(attr.getKey(), attr.getValue()).stream()
                     .map(part -> valueOf(attr.getKey(), NameSpelling.shorten(part))))
-        .filter(it -> it.terms().length > 0 && it.terms()[0] == sought.terms()[0])
+        .filter(
+            it -> LongStream.of(it.terms()).anyMatch(LongArrayList.wrap(sought.terms())::contains))
         .findFirst()
         .orElse(sought);
   }

@@ -2,13 +2,32 @@ package coref.query.screening;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.query.index.AttributeTerms;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RowValuesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "IMO 9187629, 9187629, true",
+    "9187629, IMO 9187629, true",
+    "No. 9187629, IMO9187629, true",
+    "AB 9187629, CD 9187629, false"
+  })
+  void anIdentifierIsSoughtWithAndWithoutItsLabel(String stored, String sought, boolean found) {
+    long[] terms = RowValues.identifying(Map.of("identifier", List.of(sought)), 1).get(0).terms();
+    LongArrayList indexed =
+        LongArrayList.wrap(AttributeTerms.indexed(Map.of("identifier", stored)));
+    assertThat(LongStream.of(terms).anyMatch(indexed::contains)).isEqualTo(found);
+  }
+
   @Test
   void aLongListOfAddressesDoesNotDisplaceARowsPhoneNumber() {
     List<String> addresses = IntStream.range(1, 200).mapToObj(i -> i + " Mill St").toList();
