@@ -1,8 +1,8 @@
 package coref.distributor.backup;
 
 import coref.common.WallClock;
+import coref.dataflow.Counters;
 import coref.distributor.checkpoint.Checkpoint;
-import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
@@ -19,6 +19,7 @@ import coref.store.backup.DownloadStage;
 import coref.store.backup.LastRestore;
 import coref.store.backup.ReplayedLog;
 import coref.store.backup.timeline.RestorePlan;
+import coref.store.compaction.CompactionLimits;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.restore.RestoreStaging;
@@ -33,6 +34,7 @@ import coref.store.snapshot.SegmentStacks;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
+import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,9 +177,12 @@ public record BackupRestorer(
     if (ids.isEmpty()) {
       return base;
     }
-    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, base);
-    passes.run(pipeline -> pipeline.run(skipped.note(ids)));
-    return passes.result(base.resolution(), base.provenance());
+    try (EpochWorkers running = workers.begin(base, 0)) {
+      var unused = running.run(skipped.note(ids));
+      CompactionLimits limits = CompactionLimits.DEFAULT.withUnknownFreeSpace();
+      Counters written = running.run(new WriteSegmentsStage(base.epoch() + 1, limits));
+      return base.withSegments(WriteSegmentsStage.stacks(written, base.segments()));
+    }
   }
 
   /** One that is already rescoring takes a request for its own. */
