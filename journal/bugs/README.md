@@ -328,6 +328,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Failures from before a rebuild ended it, under every distributor](epochs/rebuild-deposes-its-distributor.md)
 - [A rebuild went on after the files had returned](epochs/rebuild-outlasts-its-reason.md)
 - [A few stalls threw a rebuild away](epochs/stalls-discard-a-rebuild.md)
+- [A blanked row led a saved id to a stranger](epochs/blank-row-bridges-two-parties.md)
+- [A saved id opened a namesake after a correction in flat JSON](epochs/flat-namesake-takes-an-id.md)
 
 ## Erasure
 
@@ -559,6 +561,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [An export from a time passed a fork](restores/export-from-a-time-passes-a-fork.md)
 - [A repeated restore ignored its own `--other-erasures`](restores/repeated-restore-drops-other-erasures.md)
 - [A restored export gave a withdrawn row to a stranger](restores/restored-export-gives-a-withdrawn-row-to-a-stranger.md)
+- [A restore of a branch claimed revocations that only its trunk had](restores/branch-claims-revocations.md)
+- [An export with --no-audit brought an erased mention back](restores/export-without-audit-lacks-orders.md)
+- [After a renumbering, a saved id came to open somebody else](restores/renumbering-misleads-an-id.md)
+- [A restore to a time led an ambiguous id to somebody else](restores/restore-to-a-time-makes-an-id-certain.md)
 
 ## Salvage
 
@@ -617,6 +623,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [The corrupt model of a retained epoch answered 503 for good](salvage/corrupt-model-stays-unreadable.md)
 - [A salvage took a trimmed log for a whole one](salvage/salvage-misses-a-trimmed-gap.md)
 - [A salvage doubted the mentions that its log vouched for](salvage/salvage-doubts-what-the-log-proves.md)
+- [A salvage erased a withdrawn mention, or served it again](salvage/salvage-erases-or-serves-a-withdrawn-mention.md)
+- [A salvage led an ambiguous id to somebody else](salvage/salvage-makes-an-id-certain.md)
 
 ## Security
 
@@ -794,6 +802,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A restore was refused for rows that this version had judged](upgrades/restore-refuses-rows-of-this-version.md)
 - [A restore took a salvage's guesses for an earlier version's verdicts](upgrades/restore-trusts-a-salvages-verdicts.md)
 - [Any new model would have had an old log judged by an older rule](upgrades/new-model-rejudges-an-old-log.md)
+- [An earlier release hung on a target that this one had written to](upgrades/earlier-release-hangs-on-a-target.md)
+- [An export during an upgrade forgot whom an id named](upgrades/export-during-an-upgrade-lacks-histories.md)
 
 ## Users
 
