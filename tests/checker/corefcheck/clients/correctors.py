@@ -1,14 +1,14 @@
 """Clients that withdraw mentions and correct one-line filings.
 
 Each subject has one client, which repeats a request until it is acknowledged. So the documents leave the subject
-only one state, which every snapshot from E+2 on has to show.
+only one state, which every snapshot from E+2 on has to show. `Newcomers` has the one exception.
 """
 
 import contextlib
 import http.client
 import json
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -115,6 +115,37 @@ class Mention(Subject):
         return {"id": self._name, "type": "person", "name": self._person, "revision": self._revision}
 
 
+class Newcomers:
+    """Which parties of a filing's last line are withheld: the new ones, if the line lacks an erased party.
+
+    Requests that no snapshot has shown yet have no order. So an erasure may count for a line that came just before it,
+    and a party may still be new though a line just before had it.
+    """
+
+    def __init__(self) -> None:
+        self._surely_stored: set[str] = set()
+        self._maybe_stored: set[str] = set()
+        self._unread_lines: list[set[str]] = []
+        self.must_be_withheld: set[str] = set()
+        self.may_be_withheld: set[str] = set()
+        self.sent_before: set[str] = set()
+        """Those that an earlier line may have stored. A later try serves them, even if the first was reported."""
+
+    def send(self, line: set[str], erased: set[str]) -> None:
+        self._unread_lines.append(line)
+        self.sent_before = line & self._maybe_stored
+        self.must_be_withheld = set() if erased <= line else line - self._maybe_stored
+        self._maybe_stored |= line - self.must_be_withheld
+
+    def read(self, served: set[str], erased: set[str]) -> None:
+        """All that was sent is in force now."""
+        if self._unread_lines:
+            last = self._unread_lines[-1]
+            self.may_be_withheld = set() if erased <= last else last - self._surely_stored
+        self._surely_stored.update(served, *(line for line in self._unread_lines if erased <= line))
+        self._unread_lines.clear()
+
+
 class Filing(Subject):
     """Each revision has its first party and some of the others, in any order. A few of those are erased."""
 
@@ -125,21 +156,21 @@ class Filing(Subject):
         self._ids: dict[str, str] = {}
         self._erased: set[str] = set()
         self._parties: list[str] = []
+        self._newcomers = Newcomers()
         self._correct()
 
     def step(self) -> None:
         erasable = sorted(self._ids.keys() - self._erased - {self._first})
         if erasable and len(self._erased) < 2 and self._rng.random() < 0.1:
-            party = self._rng.choice(erasable)
-            self._caller.call("/v1/mentions/" + quote(self._ids[party]), method="DELETE")
-            self._erased.add(party)
+            self.erase(self._rng.choice(erasable))
         else:
             self._correct()
 
     def check(self, copy: dict[str, int]) -> None:
         answer = self._caller.call("/v1/documents/" + self._name)
         listed = [row["mention"] for row in json.loads(answer.text)["mentions"]]
-        due = sorted((party, self._revision) for party in set(self._parties) - self._erased)
+        withheld = self._check_withheld({it["name"] for it in listed}, answer.epoch)
+        due = sorted((party, self._revision) for party in set(self._parties) - self._erased - withheld)
         self._expect("the parties", sorted((it["name"], it["revision"]) for it in listed), due, answer.epoch)
         for it in listed:
             self._expect(f"the id for {it['name']}", it["id"], self._ids.setdefault(it["name"], it["id"]), answer.epoch)
@@ -147,12 +178,45 @@ class Filing(Subject):
         followed = {key: revision for key, revision in copy.items() if key.startswith(self._name + "#")}
         self._expect("the feed's parties", followed, {it["id"]: self._revision for it in listed}, answer.epoch)
 
-    def _correct(self) -> None:
+    def erase(self, party: str) -> None:
+        self._caller.call("/v1/mentions/" + quote(self._ids[party]), method="DELETE")
+        self._erased.add(party)
+
+    def send_line(self, parties: list[str]) -> None:
         self._revision += 1
-        self._parties = [self._first, *self._rng.sample(self._others, self._rng.randrange(PARTIES))]
-        self._rng.shuffle(self._parties)
-        mentions = [{"type": "person", "name": party} for party in self._parties]
+        self._parties = parties
+        self._newcomers.send(set(parties), self._erased)
+        mentions = [{"type": "person", "name": party} for party in parties]
         self._send("/v1/mentions", {"doc": self._name, "revision": self._revision, "mentions": mentions})
+
+    def _correct(self) -> None:
+        parties = [self._first, *self._rng.sample(self._others, self._rng.randrange(PARTIES))]
+        self._rng.shuffle(parties)
+        self.send_line(parties)
+
+    def _check_withheld(self, served: set[str], epoch: int | None) -> set[str]:
+        """Gives the parties that have to be missing: those that a conflict reports, and that the rule withholds."""
+        newcomers = self._newcomers
+        newcomers.read(served, self._erased)
+        if not self._erased:
+            return set()
+        conflict_id = f"{self._name}#withheld-in-{self._revision}"
+        conflicts = [it for it in _conflicts(self._caller) if it["id"] == conflict_id]
+        places = {place for it in conflicts for place in it["rejected"]["_withheld"]["places"]}
+        reported = {dict(enumerate(self._parties, 1)).get(place, f"place {place}") for place in places}
+        due = (reported & newcomers.may_be_withheld) | newcomers.must_be_withheld
+        self._expect("the parties reported as withheld", sorted(reported), sorted(due), epoch)
+        told = [word for party in self._parties for word in party.split() if word in json.dumps(conflicts)]
+        self._expect("the names in the conflict", told, [], epoch)
+        return due - (served & newcomers.sent_before)
+
+
+def _conflicts(caller: Caller) -> Iterator[dict]:
+    cursor = ""
+    while cursor is not None:
+        page = json.loads(caller.call("/v1/conflicts?limit=1000" + (cursor and "&cursor=" + quote(cursor, ""))).text)
+        yield from page["conflicts"]
+        cursor = page["next"]
 
 
 def mentions_and_filings(caller: Caller, prefix: str) -> list:
