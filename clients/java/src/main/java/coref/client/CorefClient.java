@@ -177,13 +177,6 @@ public final class CorefClient {
     confirm(delete("/v1/mentions/" + encode(id) + query), "status", "pending", "erased");
   }
 
-  /** The same for its conflicts and superseded bodies. Returns an id for {@link #isErased}. */
-  public String eraseUnserved(String id, String reference)
-      throws IOException, InterruptedException {
-    String query = reference == null ? "" : "?reference=" + encode(reference);
-    return confirm(delete("/v1/mentions/" + encode(id) + "/unserved" + query), "id").asText();
-  }
-
   /** Whether the newest snapshot has the id as erased. */
   public boolean isErased(String id) throws IOException, InterruptedException {
     try {

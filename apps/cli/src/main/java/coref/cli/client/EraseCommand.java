@@ -35,7 +35,7 @@ public final class EraseCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 500;
   private static final Duration NAMES_TIMEOUT = Duration.ofSeconds(5);
   private static final String HOW_TO_ERASE =
-      "Erase a withdrawn one with `coref erase ID`, and any other with `coref erase --unserved ID`, which keeps the mention.";
+      "`coref erase ID` erases all bodies of an id, also the one that is served. If that is somebody else's, first send it under a new id.";
   private static final String NOT_SEARCHED =
       "Bodies under other ids were not searched; `coref erase --find NAME` does that.";
 
@@ -67,11 +67,6 @@ public final class EraseCommand implements Callable<Integer> {
           "Erases nothing. Lists the withdrawn, conflicting and superseded bodies with this name or value.")
   List<String> sought = new ArrayList<>();
 
-  @Option(
-      names = "--unserved",
-      description = "Erases only their conflicts and superseded bodies. The mentions stay.")
-  boolean unserved;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!sought.isEmpty()) {
@@ -82,18 +77,14 @@ public final class EraseCommand implements Callable<Integer> {
     }
     CorefClient client = service.client(TIMEOUT);
     Set<String> listed = file == null ? new LinkedHashSet<>(ids) : readIds();
-    Optional<Set<String>> names = wait && !unserved ? namesOf(listed) : Optional.empty();
+    Optional<Set<String>> names = wait ? namesOf(listed) : Optional.empty();
     int exitCode = 0;
-    if (unserved) {
-      eraseUnserved(listed, client);
-    } else if (file == null) {
+    if (file == null) {
       eraseEach(client);
     } else {
       exitCode = eraseInBulk(listed, client);
     }
-    if (!unserved) {
-      reportTraces(listed, names, client);
-    }
+    reportTraces(listed, names, client);
     spec.commandLine()
         .getErr()
         .println("The bytes leave the disks by the service's deadline, or on `coref purge`.");
@@ -101,7 +92,7 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private int find() throws IOException, InterruptedException {
-    if (!ids.isEmpty() || file != null || unserved) {
+    if (!ids.isEmpty() || file != null) {
       throw new BadInputException("--find only searches; give it no ids. Nothing was erased.");
     }
     Set<String> found = new ErasureTraces(service.client(TIMEOUT)).unservedWith(sought);
@@ -138,24 +129,12 @@ public final class EraseCommand implements Callable<Integer> {
       }
       for (String id : traces.relatedTo(erased)) {
         err.printf(
-            "%s states a relation to an erased mention. If that tells of the person, send it without the relation, and then run `coref erase --unserved` on it.%n",
+            "%s states a relation to an erased mention. If that tells of the person, send it under a new id without the relation, and erase the old id.%n",
             id);
       }
     } catch (IOException | BadInputException e) {
       err.println(NOT_SEARCHED + " " + e.getMessage());
     }
-  }
-
-  private void eraseUnserved(Set<String> listed, CorefClient client)
-      throws IOException, InterruptedException {
-    List<String> erasures = new ArrayList<>();
-    for (String id : listed) {
-      erasures.add(client.eraseUnserved(id, reference));
-      spec.commandLine()
-          .getOut()
-          .println("The erasure of the unserved bodies of " + id + " is acknowledged.");
-    }
-    awaitErased(erasures, client);
   }
 
   private int eraseInBulk(Set<String> listed, CorefClient client)
@@ -197,12 +176,7 @@ public final class EraseCommand implements Callable<Integer> {
       client.erase(id, reference);
       spec.commandLine().getOut().println("The erasure of " + id + " is acknowledged.");
     }
-    awaitErased(ids, client);
-  }
-
-  private void awaitErased(List<String> erased, CorefClient client)
-      throws IOException, InterruptedException {
-    for (String id : wait ? erased : List.<String>of()) {
+    for (String id : wait ? ids : List.<String>of()) {
       while (!client.isErased(id)) {
         Thread.sleep(POLL_MILLIS);
       }

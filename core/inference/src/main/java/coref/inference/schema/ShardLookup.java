@@ -4,7 +4,6 @@ import coref.dataflow.RowReader;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BodyErasureId;
 import coref.model.mentions.Mention;
 
 /**
@@ -19,15 +18,9 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
     this(rows, InferenceTables.of(resolution.generation()));
   }
 
-  /**
-   * A key on the shard that holds the mention with this id. That of a {@link BodyErasureId} lies in
-   * the bucket of the bodies that it erases.
-   */
+  /** A key on the shard that holds the mention with this id. */
   public static long keyOf(String mentionId) {
-    long hash = Hashes.of(mentionId);
-    return BodyErasureId.matches(mentionId)
-        ? Sharding.colocatedKey(keyOf(BodyErasureId.mentionOf(mentionId)), hash)
-        : Sharding.key(hash);
+    return Sharding.key(Hashes.of(mentionId));
   }
 
   /** The handle that the id has, or would get. */

@@ -372,8 +372,7 @@ public final class MentionJson {
     }
     if (id.length() > MAX_ID_BYTES / 3
         && id.getBytes(UTF_8).length > MAX_ID_BYTES
-        && PartyId.shortestOfItsFiling(BodyErasureId.mentionOf(id)).getBytes(UTF_8).length
-            > MAX_ID_BYTES) {
+        && PartyId.shortestOfItsFiling(id).getBytes(UTF_8).length > MAX_ID_BYTES) {
       throw new BadInputException("\"id\" is over " + MAX_ID_BYTES + " bytes; use a shorter one");
     }
     for (int i = 0; i < id.length(); i++) {

@@ -1,6 +1,8 @@
 package coref.query.shard;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** Up to {@code limit} of one shard's conflicts, from a key on, or until they have enough bytes. */
@@ -89,6 +92,7 @@ public record ConflictsQuery(long key, int limit, int bytes)
       HandleRange slice, long shardEnd, Role role, List<String> texts, boolean withBody)
       implements ShardQuery<LineChunk> {
     private static final int SCANNED_BYTES = 256 << 10;
+    private static final JsonFactory JSON = MentionJson.factoryForAnswers();
 
     /** Why a body is not served. */
     public enum Role {
@@ -172,14 +176,27 @@ public record ConflictsQuery(long key, int limit, int bytes)
               Stream.of(body.name()),
               Stream.ofNullable(body.context()),
               body.attrs().values().stream(),
-              body.extra().values().stream())
+              body.extra().values().stream().map(Unserved::textOf))
           .flatMap(values -> values)
           .map(value -> Set.copyOf(PartyId.plainWords(value)))
           .anyMatch(words -> sought.stream().anyMatch(words::containsAll));
     }
 
+    /** Without JSON's escapes, whose letters would join the next word. */
+    private static String textOf(String json) {
+      StringJoiner text = new StringJoiner(" ");
+      try (JsonParser parser = JSON.createParser(json)) {
+        while (parser.nextToken() != null) {
+          text.add(parser.getText());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return text.toString();
+    }
+
     private void write(Mention body, ByteArrayOutputStream lines) {
-      try (JsonGenerator json = MentionJson.factoryForAnswers().createGenerator(lines)) {
+      try (JsonGenerator json = JSON.createGenerator(lines)) {
         json.writeStartObject();
         json.writeStringField("id", body.id());
         json.writeStringField("kind", role.label());

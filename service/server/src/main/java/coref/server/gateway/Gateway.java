@@ -191,7 +191,6 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/withdrawals", INGEST, ingest::withdrawals),
             Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
-            Route.delete("/v1/mentions/{id}/unserved", ERASE, erasures::eraseUnserved),
             Route.post("/v1/erasures", ERASE, erasures::eraseAll),
             Route.post("/v1/purge", ERASE, erasures::purge),
             Route.post("/v1/decisions", DECIDE, decisions::create),
@@ -266,7 +265,10 @@ public final class Gateway implements AutoCloseable {
                 request -> userEndpoints.setRights(request, watchlists::deleteOrphans)),
             Route.delete(
                 "/v1/users/{name}", ADMIN, watchlists.deletingAfter(userEndpoints::remove)),
-            Route.post("/v1/tokens", ADMIN, userEndpoints::createToken),
+            Route.post(
+                "/v1/tokens",
+                ADMIN,
+                request -> userEndpoints.createToken(request, watchlists::deleteOrphans)),
             Route.post("/v1/token-confirmations", ADMIN, userEndpoints::confirmTokens),
             Route.delete(
                 "/v1/tokens/{id}",

@@ -2,7 +2,6 @@ package coref.inference.stages.admission;
 
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
-import coref.model.mentions.BodyErasureId;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 
@@ -25,10 +24,10 @@ public record PartitionKey(long family, long member, long item) {
    * @param place a hash of its position in the input
    */
   public static PartitionKey of(Mention mention, long place) {
-    String id = BodyErasureId.mentionOf(mention.id());
-    long family = ShardLookup.keyOf(PartyId.parse(id).map(PartyId::filing).orElse(id));
+    long family =
+        ShardLookup.keyOf(PartyId.parse(mention.id()).map(PartyId::filing).orElse(mention.id()));
     if (PartyId.ofUnnumbered(mention).isEmpty()) {
-      return hashed(family, ShardLookup.keyOf(id), place);
+      return hashed(family, ShardLookup.keyOf(mention.id()), place);
     }
     // If a party has a revision of its own, nothing tells the filing's lines apart.
     long line = PartyId.markOf(mention) < 0 ? family : Hashes.of(family, mention.revision());

@@ -10,15 +10,14 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
-import coref.model.mentions.BodyErasureId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongPredicate;
 
 /**
- * Deletes the conflicts and old revisions of erased ids, and of those that a {@link BodyErasureId}
- * names. One id may have any number of them, so a task deletes only so many, and lists the id in
- * {@link InferenceTables#ERASED_WITH_BODIES} for further passes of the same epoch.
+ * Deletes the conflicts and old revisions of erased ids. One id may have any number of them, so a
+ * task deletes only so many, and lists the id in {@link InferenceTables#ERASED_WITH_BODIES} for
+ * further passes of the same epoch.
  */
 public final class ErasedBodies {
   /** How many ids still have bodies. */
@@ -83,8 +82,7 @@ public final class ErasedBodies {
 
   /** An id's other bodies lie in the bucket of its handle. */
   private void forEach(Table table, long handle, LongPredicate visitor) {
-    String id =
-        BodyErasureId.mentionOf(ShardLookup.idOf(shard.get(InferenceTables.ERASED, handle)));
+    String id = ShardLookup.idOf(shard.get(InferenceTables.ERASED, handle));
     shard.scan(
         table,
         Sharding.colocatedKey(handle, 0),

@@ -7,7 +7,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
-import coref.model.mentions.BodyErasureId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Serializable;
@@ -36,9 +35,7 @@ public record ErasureRepair(
   void apply(Shard shard, ShardLookup lookup, LongSet members, LossList lost, Counters counters) {
     for (Set<String> ids : List.of(acknowledged, requested)) {
       for (String id : ids) {
-        // Marking an erasure of bodies would keep its repeat in the log from taking effect.
-        if (shard.sharding().shardOf(ShardLookup.keyOf(id)) != shard.index()
-            || BodyErasureId.matches(id)) {
+        if (shard.sharding().shardOf(ShardLookup.keyOf(id)) != shard.index()) {
           continue;
         }
         long handle = lookup.handleOf(id);

@@ -224,6 +224,14 @@ public record UserTable(
     return withTickets(tickets);
   }
 
+  /** Whether the name is unknown, or its user was removed and has been granted nothing since. */
+  public boolean isVacant(String user) {
+    return !users.containsKey(user)
+        || (rightsOf(user).isEmpty()
+            && lastGrantTo(user) < lastChangeOf(user)
+            && changedAt.keySet().stream().anyMatch(key -> key.startsWith(removerPrefix(user))));
+  }
+
   /** Whether the caller made the user's last removal, and has granted them something since. */
   public boolean wasRemovedAndGrantedBy(String user, Caller caller) {
     return changedAt.getOrDefault(removerKey(user, caller), 0L) > 0;

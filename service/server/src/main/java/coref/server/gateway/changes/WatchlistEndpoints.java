@@ -172,8 +172,7 @@ public record WatchlistEndpoints(
   }
 
   /** A new user must not get lists that a removal has left, because it was cut short. */
-  public CompletableFuture<?> deleteOrphans(ApiRequest request) {
-    String name = request.argument();
+  public CompletableFuture<?> deleteOrphans(ApiRequest request, String name) {
     return exists(name)
         .thenCompose(
             exists ->
@@ -183,7 +182,7 @@ public record WatchlistEndpoints(
   }
 
   private CompletableFuture<Boolean> exists(String user) {
-    return users.newest().thenApply(table -> table.users().containsKey(user));
+    return users.newest().thenApply(table -> !table.isVacant(user));
   }
 
   /** The right to read is enough, so the checks of routes that need more are made here. */

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import coref.client.ApiConstants;
 import coref.common.BadInputException;
 import coref.inference.schema.Withdrawal;
-import coref.model.mentions.BodyErasureId;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.SnapshotReader;
@@ -83,35 +82,6 @@ public final class ErasureEndpoints implements AutoCloseable {
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  /** Erases the conflicts and superseded bodies of an id, whose mention stays. */
-  public CompletableFuture<ApiResponse> eraseUnserved(ApiRequest request) {
-    String id = MentionJson.checkId(request.argument());
-    return epochs
-        .latest()
-        .thenCompose(
-            snapshot ->
-                queries
-                    .reader(snapshot, request)
-                    .isStoredOrWithdrawn(id)
-                    .thenCompose(
-                        found ->
-                            found
-                                ? storeBodyErasure(request, BodyErasureId.of(id, snapshot.epoch()))
-                                : completedFuture(unknown(id, snapshot.epoch()))))
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof MentionErasedException
-                    ? completedFuture(reply(id, "erased"))
-                    : failedFuture(failure))
-        .orTimeout(TIMEOUT_SECONDS, SECONDS);
-  }
-
-  private CompletableFuture<ApiResponse> storeBodyErasure(ApiRequest request, String erasure) {
-    return audit
-        .record(request, "erase", Map.of("mention", erasure, "bodies_of", request.argument()))
-        .thenCompose(recorded -> store(erasure));
-  }
-
   /** Erases a mention that the newest snapshot has, or had. */
   private CompletableFuture<ApiResponse> eraseOr(
       ApiRequest request, Function<Manifest, CompletableFuture<ApiResponse>> otherwise) {
@@ -125,7 +95,7 @@ public final class ErasureEndpoints implements AutoCloseable {
                     .isStoredOrWithdrawn(id)
                     .thenCompose(
                         found ->
-                            found || BodyErasureId.matches(id)
+                            found
                                 ? record(request).thenCompose(recorded -> store(id))
                                 : otherwise.apply(snapshot))
                     .exceptionallyCompose(
@@ -240,8 +210,6 @@ public final class ErasureEndpoints implements AutoCloseable {
     Set<String> unknown = new LinkedHashSet<>(ids);
     Set<String> erased = new HashSet<>();
     Manifest snapshot = removeStored(unknown, erased);
-    // An export lists these among its erasures, which are repeated after restoring an older one.
-    unknown.removeIf(BodyErasureId::matches);
     if (!unknown.isEmpty()) {
       long giveUpAt = System.nanoTime() + MAX_SEARCH.toNanos();
       boolean isDone =

@@ -37,7 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -111,7 +111,7 @@ public record UserEndpoints(
    * @param prepare runs once the request is known to be well-formed, and before the user is stored
    */
   public CompletableFuture<ApiResponse> setRights(
-      ApiRequest request, Function<ApiRequest, CompletableFuture<?>> prepare) {
+      ApiRequest request, BiFunction<ApiRequest, String, CompletableFuture<?>> prepare) {
     String name = request.argument();
     if (!NAME.matcher(name).matches()) {
       throw new BadInputException(
@@ -120,7 +120,7 @@ public record UserEndpoints(
     }
     return body(request)
         .thenApply(UserEndpoints::rightsIn)
-        .thenCompose(rights -> prepare.apply(request).thenApply(prepared -> rights))
+        .thenCompose(rights -> prepare.apply(request, name).thenApply(prepared -> rights))
         .thenCompose(rights -> update(request, table -> setRights(request, table, name, rights)))
         .thenApply(table -> rightsOf(name, table));
   }
@@ -270,9 +270,20 @@ public record UserEndpoints(
         });
   }
 
-  public CompletableFuture<ApiResponse> createToken(ApiRequest request) {
+  /**
+   * @param prepare as for {@link #setRights}, since a token is a grant too
+   */
+  public CompletableFuture<ApiResponse> createToken(
+      ApiRequest request, BiFunction<ApiRequest, String, CompletableFuture<?>> prepare) {
     String token = Authenticator.newToken();
     return body(request)
+        .thenCompose(
+            body -> {
+              String user = body.path("user").asText();
+              return NAME.matcher(user).matches()
+                  ? prepare.apply(request, user).thenApply(prepared -> body)
+                  : completedFuture(body);
+            })
         .thenCompose(
             body -> {
               String expires = body.hasNonNull("expires_in") ? expiryIn(body) : null;
