@@ -1,4 +1,4 @@
-# An erased person stayed under other ids
+# An erased person stayed under other ids (open in part)
 
 **Found by** the testers' report on the manual's promises.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Erasure is by id, and nothing led to a body that is not served.
 
-**Fix.** `erase --wait` and `--find` search those bodies, and `--unserved` erases them without their id: see [the design](../../erasing-unserved-bodies.md).
+**Fix.** `erase --wait` and `--find` search those bodies. Erasing one still ends its id, also a stranger's: see [the design](../../erasing-unserved-bodies.md).
 
-**Test.** `erased-person-stays-under-other-ids`, `unserved-bodies-are-erased-alone`.
+**Test.** `erased-person-stays-under-other-ids`, `eraser-is-shown-unserved-bodies`. `erasing-a-conflict-ends-a-strangers-id` is expected to fail.

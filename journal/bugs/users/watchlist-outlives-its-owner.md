@@ -6,6 +6,6 @@
 
 **Cause.** A removal that saw no list wrote nothing, so the write under way did not start over.
 
-**Fix.** A removal always writes the table of lists. A restore drops the lists of those it leaves out. Adding a user first deletes any lists under that name, which covers a removal that was cut short. **Cost:** one more write for a removal, and two more reads for a new user.
+**Fix.** A removal always writes the table of lists. A restore drops the lists of those it leaves out. **Cost:** one more write for a removal, and two more reads for a new user.
 
-**Test.** `watchlist-outlives-its-owner`, `WatchlistsTest`. The removal that is cut short has no test.
+**Test.** `watchlist-outlives-its-owner`, `WatchlistsTest`. See also [the removal that is cut short](cut-removal-leaves-the-watchlists.md).
