@@ -6,6 +6,6 @@
 
 **Cause.** The key is part of a value's term.
 
-**Fix.** An identifier of six characters or more under any key but `identifier` has a second term without its key, which a screening seeks beside that of `identifier`. It costs one more posting and seven bytes of the profile for each such value. A tester of this fix found that `IMO 9187629` missed `9187629`, so a labelled number has the bare one's term too (`RowValuesTest`).
+**Fix.** An identifier of six characters or more under any key but `identifier` has a second term without its key, which a screening seeks beside that of `identifier`. It costs one more posting and seven bytes of the profile for each such value.
 
 **Test.** The case `passport-number-is-not-sought-as-a-passport`, and the case `cut-screening-says-so`.

@@ -64,6 +64,11 @@ public final class FeatureReader {
     return Features.withoutFields(reading, rules(mention.type(), sources.of(reading)));
   }
 
+  /** Those of each source. */
+  public List<ReadingRules> rules(Mention.Type type) {
+    return rules.get(type.ordinal());
+  }
+
   ReadingRules rules(Mention.Type type, int source) {
     return rules.get(type.ordinal()).get(source);
   }

@@ -77,8 +77,21 @@ public record BlockingKeys(
     private static final long KINDS = 17;
 
     long key(long first, long second, Weights weights) {
-      return Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second);
+      return key(first, second, weights.person());
     }
+
+    long key(long first, long second, boolean person) {
+      return Hashes.of(first * KINDS + 2L * ordinal() + (person ? 0 : 1), second);
+    }
+  }
+
+  /** The key of all holders of an identifier's code that is not masked. */
+  public static long ofIdentifier(String code, boolean person) {
+    return ofIdentifier(code, 0, person);
+  }
+
+  private static long ofIdentifier(String code, long with, boolean person) {
+    return Kind.IDENTIFIER.key(Hashes.of(IdentifierScope.strip(code)), with, person);
   }
 
   /** Alike for the usual ways to write one name. */
@@ -142,7 +155,7 @@ public record BlockingKeys(
       String[] codes = identifier.words().words;
       for (int i = 0; i < Math.min(codes.length, MAX_KEYS / 3); i++) {
         long with = IdentifierParser.isMasked(codes[i]) ? named.shortest() : 0;
-        keys.add(Kind.IDENTIFIER.key(Hashes.of(IdentifierScope.strip(codes[i])), with, weights));
+        keys.add(ofIdentifier(codes[i], with, weights.person()));
       }
     }
     if (birthDate != null) {

@@ -54,6 +54,9 @@ public final class AttributeKeys {
                   identifies(computeIdentity(key), true) || identifies(computeIdentity(key), false))
           .collect(Collectors.toUnmodifiableSet());
 
+  /** A longer number is no column's, but a year, as in {@code tax_2019}. */
+  private static final int MAX_COLUMN_DIGITS = 2;
+
   private AttributeKeys() {}
 
   /**
@@ -72,9 +75,18 @@ public final class AttributeKeys {
             && (whom.equals("both") || whom.equals(person ? "person" : "company")));
   }
 
-  /** The same for either type. The key has to be an {@link #identity}. */
+  /**
+   * The same for either type, and for a numbered column such as {@code passport_2}. The key has to
+   * be an {@link #identity}.
+   */
   public static boolean namesAnyIdentifier(String key) {
-    return ANY_IDENTIFIER.contains(key);
+    int end = key.length();
+    while (end > 0
+        && key.length() - end < MAX_COLUMN_DIGITS
+        && Character.isDigit(key.charAt(end - 1))) {
+      end--;
+    }
+    return ANY_IDENTIFIER.contains(key.substring(0, end));
   }
 
   /** False if the key says that it holds something else, such as a phone number or a date. */

@@ -96,7 +96,7 @@ public record ReadingRules(
   }
 
   /** The code of an identifier, with its kind. Null if the text is none. */
-  String code(int kind, String text) {
+  public String code(int kind, String text) {
     String code =
         codesNeedNoDigit && kind == 0
             ? IdentifierParser.codeOrWord(text)

@@ -4,6 +4,7 @@ import coref.model.text.Romanization;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A word as the sounds that its letters may stand for, in whichever language it was romanized. Two
@@ -27,6 +28,8 @@ final class Phonemes {
       a=a b=b c=k!CJs d=d e=e f=fv g=ghJ h=h? i=iy j=iyJh k=k l=l m=m n=n o=o p=p q=kg r=r
       s=sz$ t=t u=u v=vu w=vu y=iy z=zs!J
       """;
+
+  private static final Set<String> MAYBE_TWO_SOUNDS = Set.of("ck", "sch", "sh", "zh", "th");
 
   private static final int VOWELS = bitsOf("aeiouy");
   private static final int SILENT = bitsOf("?");
@@ -75,7 +78,8 @@ final class Phonemes {
   /** As words from the Arabic and Hebrew scripts mostly are. */
   private final boolean lacksVowels;
 
-  private Phonemes(String word) {
+  /** With {@code apart}, letters that {@linkplain #mayBeTwoSounds may be two sounds} are two. */
+  private Phonemes(String word, boolean apart) {
     sounds = new long[2 * word.length()];
     lacksVowels = Romanization.lacksVowels(word);
     for (int at = 0; at < word.length(); ) {
@@ -85,6 +89,9 @@ final class Phonemes {
         at++;
       } else {
         Spelling spelling = spellingAt(word, at);
+        if (apart && MAYBE_TWO_SOUNDS.contains(spelling.letters)) {
+          spelling = spellingAt(spelling.letters.substring(0, 1), 0);
+        }
         add(spelling.sounds);
         at += spelling.letters.length();
       }
@@ -96,9 +103,23 @@ final class Phonemes {
    * it is over {@code most}, or if one has other letters than a to z.
    */
   static double distance(String one, String two, double most) {
-    return isLetters(one) && isLetters(two)
-        ? new Phonemes(one).distance(new Phonemes(two), most)
-        : Double.POSITIVE_INFINITY;
+    if (!isLetters(one) || !isLetters(two)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double usual = new Phonemes(one, false).distance(new Phonemes(two, false), most);
+    boolean first = mayBeTwoSounds(one, two);
+    boolean second = mayBeTwoSounds(two, one);
+    return first || second
+        ? Math.min(usual, new Phonemes(one, first).distance(new Phonemes(two, second), most))
+        : usual;
+  }
+
+  /**
+   * Whether letters of the word that are usually one sound may be two of the other word: "ck" in
+   * Wysocki for Vysotsky, and "sch" or "sh" in Maschadow and Mashadov for Maskhadov.
+   */
+  private static boolean mayBeTwoSounds(String word, String other) {
+    return word.contains("ck") || (other.contains("kh") && word.indexOf('h') > 0);
   }
 
   private static boolean isLetters(String word) {

@@ -18,6 +18,7 @@ import coref.query.index.ValueIndex;
 import coref.query.names.SearchName;
 import coref.query.postings.PostingTables;
 import coref.query.postings.TermFilter;
+import coref.query.screening.LearnedIdentifiers.Holders;
 import coref.query.screening.RowEvidence.Value;
 import coref.query.screening.Shortlist.Gap;
 import coref.query.shard.EntityPreviewQuery;
@@ -93,6 +94,7 @@ final class CandidateFinder {
   private final Row row;
   private final Depth depth;
   private final TermFilter inSources;
+  private final LearnedIdentifiers learned;
   private final List<SoughtName> names = new ArrayList<>();
   private final Map<Long, RowEvidence> found = new LinkedHashMap<>();
   private final Set<Long> rivals = new HashSet<>();
@@ -109,6 +111,7 @@ final class CandidateFinder {
     this.row = row;
     this.depth = depth;
     this.inSources = AttributeTerms.within(row.sources, TermFilter.NONE);
+    this.learned = new LearnedIdentifiers(shards, scorer, row.type, inSources);
   }
 
   /** The candidates among these, with the probabilities that all of them leave each, unordered. */
@@ -151,15 +154,16 @@ final class CandidateFinder {
   }
 
   private CompletableFuture<Void> findHolders() {
-    List<Value> values = RowValues.identifying(row.attrs, MAX_VALUES + 1);
+    List<Value> values = RowValues.identifying(row.attrs, learned.keys(), MAX_VALUES + 1);
     note(Gap.LONG_ROW, values.size() > MAX_VALUES);
     return CompletableFutures.all(values.stream().limit(MAX_VALUES).map(this::holdersOf).toList())
         .thenAccept(
             holders -> {
               for (int i = 0; i < holders.size(); i++) {
                 Value value = values.get(i);
-                holders.get(i).forEach(entity -> evidenceOf(entity).values.add(value));
-                note(Gap.LIMIT, holders.get(i).size() > mostHoldersOf(value));
+                List<Long> entities = holders.get(i).entities();
+                entities.forEach(entity -> evidenceOf(entity).values.add(value));
+                note(Gap.LIMIT, holders.get(i).isCut() || entities.size() > mostHoldersOf(value));
               }
             });
   }
@@ -168,10 +172,18 @@ final class CandidateFinder {
     return value.isIdentifier() ? depth.strong : depth.aliased;
   }
 
+  private CompletableFuture<Holders> holdersOf(Value value) {
+    return indexedHoldersOf(value)
+        .thenCombine(learned.holdersOf(value), (indexed, others) -> others.after(indexed));
+  }
+
   /** With one more than the most, if there is one. */
-  private CompletableFuture<List<Long>> holdersOf(Value value) {
+  private CompletableFuture<List<Long>> indexedHoldersOf(Value value) {
     int most = mostHoldersOf(value) + 1;
     if (value.terms().length == 0) {
+      if (!SearchRequest.canFindAlone(Map.of(value.key(), value.text()))) {
+        return completedFuture(List.of());
+      }
       return reader
           .search(search(null, Map.of(value.key(), value.text()), most))
           .thenApply(hits -> hits.stream().map(it -> EntityIds.parse(it.entity().id())).toList());

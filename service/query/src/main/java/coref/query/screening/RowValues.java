@@ -2,6 +2,7 @@ package coref.query.screening;
 
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
+import coref.model.features.ReadingRules;
 import coref.query.SearchRequest;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;
@@ -13,7 +14,9 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Which of a row's values are sought. */
@@ -27,16 +30,18 @@ final class RowValues {
   /**
    * At most so many of those that can find an entity alone. The keys take turns, so that a long
    * list of addresses does not displace the one phone number.
+   *
+   * @param learnedKeys see {@link LearnedIdentifiers#keys}
    */
-  static List<Value> identifying(Map<String, List<String>> attrs, int most) {
+  static List<Value> identifying(
+      Map<String, List<String>> attrs, Set<String> learnedKeys, int most) {
     Queue<Iterator<Value>> keys = new ArrayDeque<>();
     attrs.forEach(
         (key, values) ->
             keys.add(
                 AttributeTerms.partsOf(key, String.join(";", values)).stream()
                     .distinct()
-                    .filter(part -> SearchRequest.canFindAlone(Map.of(key, part)))
-                    .map(part -> valueOf(key, part))
+                    .flatMap(part -> ifIdentifying(key, part, learnedKeys).stream())
                     .iterator()));
     List<Value> sought = new ArrayList<>();
     while (!keys.isEmpty() && sought.size() < most) {
@@ -47,6 +52,17 @@ final class RowValues {
       }
     }
     return sought;
+  }
+
+  private static Optional<Value> ifIdentifying(String key, String text, Set<String> learnedKeys) {
+    if (SearchRequest.canFindAlone(Map.of(key, text))) {
+      return Optional.of(valueOf(key, text));
+    }
+    if (!learnedKeys.contains(AttributeKeys.identity(key))) {
+      return Optional.empty();
+    }
+    long[] terms = valueOf(ReadingRules.IDENTIFIER, text).terms();
+    return Optional.of(new Value(AttributeKeys.canonical(key), text, true, terms));
   }
 
   private static Value valueOf(String key, String text) {
