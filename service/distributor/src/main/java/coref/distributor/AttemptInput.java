@@ -117,6 +117,11 @@ final class AttemptInput {
     return replaying ? replayPlan : ownPlan;
   }
 
+  /** All that the passes take at present, undivided. */
+  MentionInput whole() {
+    return replaying ? new ReplayedMentions(base.provenance().replay()) : ownPlan.cut();
+  }
+
   /** Whether the passes take a backup's mentions, which come before all else. */
   boolean isReplaying() {
     return replaying;
@@ -174,9 +179,7 @@ final class AttemptInput {
       return MentionInput.NOTHING;
     }
     MentionInput share =
-        replaying
-            ? new ReplayedMentions(base.provenance().replay()).split(scope.index(), scope.every())
-            : ownPlan.mentionsOf(scope);
+        replaying ? whole().split(scope.index(), scope.every()) : ownPlan.mentionsOf(scope);
     return scope.keys().equals(KeyRange.ALL) ? share : share.within(scope.keys());
   }
 

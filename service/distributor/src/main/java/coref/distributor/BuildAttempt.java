@@ -360,7 +360,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   public void runControlPass() throws IOException {
     RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-      new CountInputStage(input.plan().cut(), KeyRange.NONE, 0).runOn(workers);
+      new CountInputStage(input.whole(), KeyRange.NONE, 0).runOn(workers);
       Pipeline pipeline = disk.beginPass(workers);
       resolve(pipeline, PassPosition.EARLIER, PassSpec.of(MentionInput.NOTHING, nothing));
       pipeline.add(new WriteOneRowStage());

@@ -173,7 +173,7 @@ public final class NodeRegistration implements AutoCloseable {
         membership.remove(listed.get());
       }
       boolean isListed = listed.filter(it -> znode.equals("/" + it.znode())).isPresent();
-      if (!isListed && !discovery.wasAdmitted()) {
+      if (!discovery.wasAdmitted() && (!isListed || membership.isDrained(node.id()))) {
         // A new disk does not inherit the drain of an earlier node with its id.
         membership.setDraining(node.id(), false);
       }
