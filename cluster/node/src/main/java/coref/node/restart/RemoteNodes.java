@@ -17,6 +17,7 @@ import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.apache.curator.framework.CuratorFramework;
@@ -32,12 +33,16 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
   private final MembershipCache membership;
   private long sessionOfLock;
 
+  /** The session that had the lock when the cluster was last seen sound. */
+  private long sessionOfCheck;
+
   /** Reaches the cluster as this node does. */
   public RemoteNodes(NodeConfig via) throws IOException {
     client = StatusClient.of(via);
     curator = ZooKeeperClients.connect(via);
     try {
       lock();
+      sessionOfCheck = sessionOfLock;
     } catch (IOException e) {
       curator.close();
       throw e;
@@ -110,6 +115,13 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
     if (!holdsLock()) {
       throw new BadInputException(
           "Another `coref cluster restart` has begun while this one was out of touch, and goes on in its place.");
+    }
+    if (sessionOfCheck != sessionOfLock) {
+      List<String> problems = state().problems();
+      if (!problems.isEmpty()) {
+        throw new IOException(String.join("; ", problems));
+      }
+      sessionOfCheck = sessionOfLock;
     }
     call(node.address(), NodePort.SUPERVISOR, RpcMethod.RESTART, Longs.toByteArray(run));
   }
