@@ -117,6 +117,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Neighbouring machines held all copies of a shard](clusters/neighbours-hold-all-copies.md)
 - [A paused restart went on without its lock](clusters/paused-restart-goes-on-without-its-lock.md)
 - [A periodic task that threw once was never run again](clusters/periodic-task-dies-in-silence.md)
+- [A restart that had waited for its lock acted on an old check](clusters/waiting-restart-acts-on-an-old-check.md)
+- [A wiped node inherited its drain](clusters/wiped-node-inherits-its-drain.md)
 
 ## Commands
 
@@ -362,6 +364,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [An erased person stayed under other ids](erasure/erased-person-stays-under-other-ids.md)
 - [The feed omitted the erasure of a withdrawn mention](erasure/feed-omits-a-withdrawn-mention.md)
 - [A filing's id outlasted its erasure](erasure/filing-id-outlasts-its-erasure.md)
+- [`erase --find` missed a name after a line break](erasure/find-misses-a-name-after-a-line-break.md)
 
 ## Filings
 
@@ -488,6 +491,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A search missed a name whose three words each differed in one letter](queries/three-respelled-words-are-not-found.md)
 - [A typo in each of two words cleared a listed party](queries/typo-in-each-word-clears-a-listed-party.md)
 - [A watchlist missed the merge of an entity that was younger than its `seen`](queries/watchlist-misses-a-merge-of-a-new-entity.md)
+- [A label before an identifier cleared its holder](queries/labelled-identifier-clears-a-listed-party.md)
+- [An identifier under a learned or a numbered key cleared its holder](queries/learned-identifier-clears-a-listed-party.md)
+- [The Polish -cki for -tsky cleared a listed party](queries/polish-cki-clears-a-listed-party.md)
 
 ## Refits
 
@@ -565,6 +571,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [An export with --no-audit brought an erased mention back](restores/export-without-audit-lacks-orders.md)
 - [After a renumbering, a saved id came to open somebody else](restores/renumbering-misleads-an-id.md)
 - [A restore to a time led an ambiguous id to somebody else](restores/restore-to-a-time-makes-an-id-certain.md)
+- [A restore that replays a log never ended after two failures](restores/twice-killed-restore-never-ends.md)
 
 ## Salvage
 
@@ -843,6 +850,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A refused decision showed people to a user without `read`](users/refusal-shows-candidates.md)
 - [Withdrawals, purges by the deadline and listings of ids were not in the trail](users/removals-leave-no-entry.md)
 - [A watchlist outlived its owner](users/watchlist-outlives-its-owner.md)
+- [A removal that was cut short left the watchlists to the next user](users/cut-removal-leaves-the-watchlists.md)
 
 ## Voters
 
