@@ -1,5 +1,7 @@
 """A gazette's notices on people, many of one name, each with one of twenty standard paragraphs."""
 
+import collections
+
 from harness import chance, person, word
 
 PEOPLE, NAMESAKES = 8_000, 1_200
@@ -26,3 +28,9 @@ def gazette(paragraph_words):
     mentions = [notice for number in range(PEOPLE) for notice in notices(number, paragraphs)]
     chance.shuffle(mentions)
     return mentions
+
+
+def most_people(assignment):
+    """How many people the worst entity has."""
+    pairs = {(entity, mention.partition("-")[0]) for mention, entity in assignment.items()}
+    return max(collections.Counter(entity for entity, _ in pairs).values())

@@ -3,8 +3,10 @@ package coref.model;
 import static coref.model.Summary.FIELDS;
 import static coref.model.Summary.IDENTIFIER;
 
+import coref.model.comparison.FixedPoint;
 import coref.model.comparison.SingleValuedField;
 import coref.model.factors.Corroboration;
+import coref.model.factors.SingleValuedFactor;
 import coref.model.factors.SourcePriorFactor;
 import coref.model.tuning.Evidence;
 import java.util.LinkedHashMap;
@@ -18,6 +20,8 @@ import java.util.Map;
 final class SummaryScore {
   private static final Evidence[] EVIDENCE =
       SingleValuedField.ALL.stream().map(Evidence::of).toArray(Evidence[]::new);
+
+  private static final int[] CODES = {SingleValuedField.BIRTH_DATE.ordinal(), IDENTIFIER};
 
   private SummaryScore() {}
 
@@ -125,11 +129,35 @@ final class SummaryScore {
   }
 
   private static long attributeScore(Summary one) {
-    return weigh(one, Evidence.ATTRIBUTES, one.multiValued.score());
+    return weigh(
+        one, Evidence.ATTRIBUTES, one.multiValued.score(nats -> codesWith(one, null, 0, nats)));
   }
 
   private static long attributeScoreWith(Summary one, Summary other, int sign) {
-    return weigh(one, Evidence.ATTRIBUTES, one.multiValued.scoreWith(other.multiValued, sign));
+    return weigh(
+        one,
+        Evidence.ATTRIBUTES,
+        one.multiValued.scoreWith(
+            other.multiValued, sign, nats -> codesWith(one, other, sign, nats)));
+  }
+
+  /** In nats: what birth dates and identifiers earn beyond so much a repeat. Other may be null. */
+  private static double codesWith(Summary one, Summary other, int sign, double nats) {
+    double earned = 0;
+    for (int t : CODES) {
+      SingleValuedFactor ours = one.has(t) ? one.singleValued[t] : null;
+      SingleValuedFactor theirs = other != null && other.has(t) ? other.singleValued[t] : null;
+      long mentions =
+          (ours == null ? 0 : ours.mentions()) + (theirs == null ? 0 : sign * theirs.mentions());
+      if (mentions > 1) {
+        long score =
+            ours == null
+                ? theirs.score()
+                : theirs == null ? ours.score() : ours.scoreWith(theirs, sign);
+        earned += Math.max(0, (double) score / FixedPoint.NAT - nats * (mentions - 1));
+      }
+    }
+    return earned;
   }
 
   /** What the identifier's factor has earned between sources that share nothing else. */

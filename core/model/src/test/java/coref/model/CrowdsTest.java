@@ -78,6 +78,19 @@ class CrowdsTest {
   }
 
   @Test
+  void aCrowdsScoreIsExactWhenSomeRepeatABirthDate() {
+    List<Mention> mentions = new ArrayList<>();
+    for (int n = 0; n < 300; n++) {
+      Map<String, String> attrs = new HashMap<>(mention(Evidence.COMMON_VALUES, n, true).attrs());
+      if (n % 10 == 0) {
+        attrs.put("birth_date", n % 70 == 0 ? "1975-11-23" : "1961-04-07");
+      }
+      mentions.add(new Mention("d" + n, null, Mention.Type.PERSON, "Wei Wang", attrs, null));
+    }
+    TestRegister.assertExactUnderRandomMoves(fit(Evidence.COMMON_VALUES), mentions);
+  }
+
+  @Test
   void aGiantWithTheCommonNameAndAFewOddValuesStaysWhole() {
     Model model = fit(Evidence.COMMON_VALUES);
     Summary usual = model.summarize(mention(Evidence.COMMON_VALUES, 0, true));

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
  * repeats are of its usual values. For a crowd it is the values' IDF. Repeats earn less as it rises
  * from the one to the other.
  *
+ * <p>A director with hundreds of homes and firms has a crowd's entropy too. But a crowd needs many
+ * people who could have given its names, birth dates and identifiers: see {@link #doubt}.
+ *
  * <p>It holds the sums that this needs. All add up over disjoint sets of mentions.
  *
  * @param ambiguity of each mention's ambiguity, up to {@link #FULLY_AMBIGUOUS}: only namesakes make
@@ -23,12 +26,19 @@ import java.util.stream.IntStream;
  *     and texts vary widely within one party too
  * @param idf the same, times the mean IDF of the mention's common values, in units of weight. It is
  *     0 under a model that was fitted without this term
+ * @param namesakes the same, times the log of how many entities have the name, in units of weight
  */
-public record ChanceRepeats(long ambiguity, long single, long idf) {
+public record ChanceRepeats(long ambiguity, long single, long idf, long namesakes) {
+  /** An entity's birth dates and identifiers. */
+  public interface Codes {
+    /** In nats: what they earn, if each repeat first pays this much. Not negative. */
+    double earnedBeyond(double nats);
+  }
+
   /** The ambiguity of a name that many entities have. */
   public static final int FULLY_AMBIGUOUS = 16;
 
-  public static final ChanceRepeats NONE = new ChanceRepeats(0, 0, 0);
+  public static final ChanceRepeats NONE = new ChanceRepeats(0, 0, 0, 0);
 
   /** The share of its values' IDF that one party's entropy may reach, if they are single values. */
   private static final double USUAL_OF_VALUES = 0.35;
@@ -47,6 +57,12 @@ public record ChanceRepeats(long ambiguity, long single, long idf) {
 
   private static final double MANY_NAMESAKES = 6.5;
 
+  /** In nats: the log of the most people that are no crowd. */
+  private static final double NO_CROWD = 3;
+
+  /** In nats for each of an entity's mentions: codes that earn this much leave no doubt. */
+  private static final double CONVINCING = 0.5;
+
   private static final double[] LOGS =
       IntStream.range(0, 1024).mapToDouble(StrictMath::log).toArray();
 
@@ -58,7 +74,8 @@ public record ChanceRepeats(long ambiguity, long single, long idf) {
     return new ChanceRepeats(
         ambiguity,
         Math.round(ambiguity * strict),
-        (long) ambiguity * WeightedValue.units(commonIdf));
+        (long) ambiguity * WeightedValue.units(commonIdf),
+        (long) ambiguity * WeightedValue.units(Math.max(0, logNamesakes)));
   }
 
   public ChanceRepeats with(ChanceRepeats other, int sign) {
@@ -67,7 +84,8 @@ public record ChanceRepeats(long ambiguity, long single, long idf) {
         : new ChanceRepeats(
             ambiguity + sign * other.ambiguity,
             single + sign * other.single,
-            idf + sign * other.idf);
+            idf + sign * other.idf,
+            namesakes + sign * other.namesakes);
   }
 
   public static double log(long count) {
@@ -100,15 +118,28 @@ public record ChanceRepeats(long ambiguity, long single, long idf) {
     return share <= 0 ? 0 : Math.round(share * repeats * ambiguity / mentions / FULLY_AMBIGUOUS);
   }
 
+  /**
+   * From 0 to 1: how far the entity may be a crowd at all. It is none if few people have its name,
+   * or if a fair share of its mentions repeat a code that few of those would have in common.
+   */
+  public double doubt(long mentions, Codes codes) {
+    double excess = (double) namesakes / ambiguity / WeightedValue.PER_NAT - NO_CROWD;
+    return excess <= 0
+        ? 0
+        : Math.min(1, excess) * Math.max(0, 1 - codes.earnedBeyond(excess) / mentions / CONVINCING);
+  }
+
   public void writeTo(ByteWriter out) {
     out.varint(ambiguity);
     if (ambiguity > 0) {
-      out.varint(single).varint(idf);
+      out.varint(single).varint(idf).varint(namesakes);
     }
   }
 
   public static ChanceRepeats read(ByteReader in) {
     long ambiguity = in.varint();
-    return ambiguity == 0 ? NONE : new ChanceRepeats(ambiguity, in.varint(), in.varint());
+    return ambiguity == 0
+        ? NONE
+        : new ChanceRepeats(ambiguity, in.varint(), in.varint(), in.varint());
   }
 }

@@ -53,7 +53,12 @@ public final class MultiValuedFactor {
 
   private long rareLogs;
   private long unshared;
+
+  /** The score, before {@link #byChance} is taken from it. */
   private long score;
+
+  /** What the repeats would owe to chance, were the mentions a crowd. */
+  private long byChance;
 
   /** The factor of no mentions. */
   public MultiValuedFactor() {}
@@ -76,11 +81,10 @@ public final class MultiValuedFactor {
       common += TokenEncoding.ifCommon(bag.tokenAt(i), mean);
       rare += mean - TokenEncoding.ifCommon(bag.tokenAt(i), mean);
     }
-    score =
-        shared()
-            + spread(mentions, chance.ambiguity(), total, common, rare)
-            - chance.ofCommon(mentions, commonTotal - common, commonLogs)
-            - chance.ofRare(mentions, total - commonTotal - rare, rareLogs);
+    score = shared() + spread(mentions, chance.ambiguity(), total, common, rare);
+    byChance =
+        chance.ofCommon(mentions, commonTotal - common, commonLogs)
+            + chance.ofRare(mentions, total - commonTotal - rare, rareLogs);
   }
 
   /** The terms for shared and unshared values. */
@@ -88,12 +92,13 @@ public final class MultiValuedFactor {
     return total - common - rare - unshared;
   }
 
-  public long spread() {
-    return score - shared();
+  public long score(ChanceRepeats.Codes codes) {
+    return score - owed(byChance, chance, mentions, codes);
   }
 
-  public long score() {
-    return score;
+  private static long owed(
+      long byChance, ChanceRepeats chance, long mentions, ChanceRepeats.Codes codes) {
+    return byChance == 0 ? 0 : Math.round(byChance * chance.doubt(mentions, codes));
   }
 
   private static long spread(long mentions, long ambiguity, long total, long common, long rare) {
@@ -116,9 +121,14 @@ public final class MultiValuedFactor {
     return total;
   }
 
-  /** The score if the other's values were added (sign 1) or taken away (sign -1). */
-  public long scoreWith(MultiValuedFactor other, int sign) {
-    return mentions == 0 || other.mentions == 0 ? score + other.score : change(other, sign, false);
+  /**
+   * The score if the other's values were added (sign 1) or taken away (sign -1), leaving these
+   * codes.
+   */
+  public long scoreWith(MultiValuedFactor other, int sign, ChanceRepeats.Codes codes) {
+    return mentions == 0 || other.mentions == 0
+        ? score(codes) + other.score(codes)
+        : change(other, sign, codes);
   }
 
   /** Adds the other's values (sign 1) or takes them away (sign -1). */
@@ -127,7 +137,7 @@ public final class MultiValuedFactor {
       return;
     }
     if (mentions > 0) {
-      score = change(other, sign, true);
+      change(other, sign, null);
       return;
     }
     bag = other.bag.copy();
@@ -141,10 +151,14 @@ public final class MultiValuedFactor {
     rare = other.rare;
     unshared = other.unshared;
     score = other.score;
+    byChance = other.byChance;
   }
 
-  /** The sums of two sets add up, but for the tokens that both hold. Returns the new score. */
-  private long change(MultiValuedFactor other, int sign, boolean keep) {
+  /**
+   * The sums of two sets add up, but for the tokens that both hold. Returns the score that they
+   * would have with the codes; with null, it makes the change instead.
+   */
+  private long change(MultiValuedFactor other, int sign, ChanceRepeats.Codes codes) {
     long sharedFields = 0;
     long sharedValues = 0;
     long sharedCommon = 0;
@@ -182,23 +196,31 @@ public final class MultiValuedFactor {
     long newCommon = common + sign * (other.common - sharedCommon);
     long newRare = rare + sign * (other.rare - sharedValues + sharedCommon);
     long newUnshared = unshared + sign * (other.unshared + sharedFields);
-    if (keep) {
-      mentions = newMentions;
-      chance = newChance;
-      commonTotal = newCommonTotal;
-      commonLogs = newCommonLogs;
-      rareLogs = newRareLogs;
-      total = newTotal;
-      common = newCommon;
-      rare = newRare;
-      unshared = newUnshared;
-      bag.add(theirs, positions, sign);
+    long newScore =
+        newTotal
+            - newCommon
+            - newRare
+            - newUnshared
+            + spread(newMentions, newChance.ambiguity(), newTotal, newCommon, newRare);
+    long newByChance =
+        newChance.ofCommon(newMentions, newCommonTotal - newCommon, newCommonLogs)
+            + newChance.ofRare(newMentions, newTotal - newCommonTotal - newRare, newRareLogs);
+    if (codes != null) {
+      return newScore - owed(newByChance, newChance, newMentions, codes);
     }
-    long spread =
-        spread(newMentions, newChance.ambiguity(), newTotal, newCommon, newRare)
-            - newChance.ofCommon(newMentions, newCommonTotal - newCommon, newCommonLogs)
-            - newChance.ofRare(newMentions, newTotal - newCommonTotal - newRare, newRareLogs);
-    return newTotal - newCommon - newRare - newUnshared + spread;
+    mentions = newMentions;
+    chance = newChance;
+    commonTotal = newCommonTotal;
+    commonLogs = newCommonLogs;
+    rareLogs = newRareLogs;
+    total = newTotal;
+    common = newCommon;
+    rare = newRare;
+    unshared = newUnshared;
+    score = newScore;
+    byChance = newByChance;
+    bag.add(theirs, positions, sign);
+    return 0;
   }
 
   /** What a value's repeats earn, times the log of its mentions. */

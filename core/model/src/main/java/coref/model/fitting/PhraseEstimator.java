@@ -8,6 +8,7 @@ import coref.model.features.TokenizedField;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -57,8 +58,15 @@ final class PhraseEstimator {
         });
   }
 
+  /** Namesakes without birth dates are told apart by where they are reached. */
   private static long party(Features mention) {
-    return Hashes.of(mention.name().hash(), Objects.hashCode(mention.birthDate()));
+    long party = Hashes.of(mention.name().hash(), Objects.hashCode(mention.birthDate()));
+    for (TokenizedField field : mention.fields()) {
+      if (mention.birthDate() == null && field.isContact()) {
+        return Hashes.of(party, Arrays.hashCode(field.tokens()));
+      }
+    }
+    return party;
   }
 
   private static long word(TokenizedField text, int t) {
