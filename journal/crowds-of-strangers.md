@@ -63,6 +63,26 @@ The "Abd" slice is the 1.98 million mentions of those family names among 1.5 bil
 - **An initial as half of a compound** cost two sources of authors .004: an initial that recurs is that of one much named person.
 - **The fit took all bearers of a name for one person** if each had a firm named after the family.*
 
+## A prolific party is no crowd
+
+Entropy alone [split a director](bugs/accuracy/prolific-namesake-falls-apart.md) with hundreds of addresses and companies. `ChanceRepeats.doubt` now scales the term. Each repeat of a birth date or an identifier first pays the log of the name's bearers over twenty, so a year of birth vouches for nothing among thousands of namesakes. If half a nat for each of the entity's mentions is left, the term is gone.
+We did not count the mentions that merely have a code: a crowd has those too.
+
+| the director's entities | 0.4.0 | entropy alone | now |
+| --- | --- | --- | --- |
+| 1,000 filings, 30% dated | 1 | 2 | 1 |
+| 5,000 filings, 30% dated | 1 | 143 | 1 |
+| the same with a unique name | 1 | 139 | 1 |
+| 1,000 filings, 5% dated | 1 | | 2 (970 and 30) |
+| 1,000 filings, undated | 1 | | **2 (502 and 498)** |
+| the same with a unique name | 63 | | 63 |
+| 5,000 filings, undated or 5% dated | 200 | | 200 |
+
+Without dates he is still split (`undated-director-falls-apart`), and in one row where 0.4.0 kept him whole. We guess that the fit takes his own addresses for the values of many namesakes. Removing the term would give that row back, and the entity of 3,961 strangers with it.
+
+F1 went from .889 to .890 on aminer, and stayed .861 on ofac and .974 on historical. On 300,000 generated mentions with a hot name, `ordinary` stayed at .9434 and `skewed` went from .9475 to .9472; their worst entities have 7 and 8 people, for 6 and 8. The runs of a million and the "Abd" slice were not repeated.
+A summary with an ambiguous name has about two more bytes.
+
 ## Stored models
 
 Each change is either a list that an older model lacks, or asks for `IdfKeys.CROWDS`. So a model of format 37 scores as it did, and an export of 0.4.0 verifies.
