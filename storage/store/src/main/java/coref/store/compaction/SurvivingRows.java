@@ -139,7 +139,7 @@ public final class SurvivingRows implements AutoCloseable {
         if (segment.firstKey() <= key && key <= segment.lastKey()) {
           LayerRow row = rowOf(open(segment, null), table.id(), key);
           if (row != null) {
-            return row.row();
+            return Layer.isTombstone(row.row()) ? null : row.row();
           }
         }
       }

@@ -41,6 +41,8 @@ class SurvivingRowRewriterTest {
   private static final String LONG =
       "a row that changes little from one epoch to the next, ".repeat(3);
 
+  private static final String DELETED = "deleted";
+
   private final List<Segment> stack = new ArrayList<>();
   private SegmentCache folder;
 
@@ -61,6 +63,21 @@ class SurvivingRowRewriterTest {
       Files.delete(cachedCopyOf(lost, dir));
       assertThat(salvage(lost, List.of()))
           .isEqualTo(Map.of(1L, "old", 2L, "new", 3L, "old " + LONG + " old", 6L, "two " + LONG));
+    }
+  }
+
+  @Test
+  void aRowThatAnOlderSnapshotHadDeletedIsAbsent(@TempDir Path dir) throws IOException {
+    try (LocalStorage storage = LocalStorage.open(dir, 1);
+        SegmentCache segments = new SegmentCache(dir.resolve("segments"), storage.blobs())) {
+      folder = segments;
+      write(Map.of(1L, "old", 2L, "kept"));
+      stack.add(segment(writer -> writer.write(TABLE, cursor(Map.of(1L, DELETED)))));
+
+      try (SurvivingRows rows = new SurvivingRows(stack, Map.of(), Set.of(), folder)) {
+        assertThat(rows.rowIn(stack, TABLE, 1)).isNull();
+        assertThat(rows.rowIn(stack, TABLE, 2)).asString().isEqualTo("kept");
+      }
     }
   }
 
@@ -293,7 +310,7 @@ class SurvivingRowRewriterTest {
 
       @Override
       public byte[] row() {
-        return rows.get(key).getBytes(UTF_8);
+        return rows.get(key).equals(DELETED) ? Layer.TOMBSTONE : rows.get(key).getBytes(UTF_8);
       }
     };
   }
