@@ -62,14 +62,23 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   private static void recordErasure(
-      long handle, ErasedId erased, Shard shard, ShardLookup lookup, Counters counters) {
+      long handle,
+      ErasedId erased,
+      boolean wasWithheld,
+      Shard shard,
+      ShardLookup lookup,
+      Counters counters) {
     if (!lookup.isErased(handle)) {
       Mention best = lookup.bestBody(handle);
-      boolean wasWithdrawn = best != null && lookup.isWithdrawn(handle);
+      boolean wasWithdrawn = wasWithheld || isWithheld(handle, lookup);
       shard.put(InferenceTables.ERASED, handle, erased.named(best).toRow());
       shard.put(InferenceTables.ERASING, handle, new byte[wasWithdrawn ? 1 : 0]);
       counters.add(CounterNames.ERASED, 1);
     }
+  }
+
+  private static boolean isWithheld(long handle, ShardLookup lookup) {
+    return lookup.bestBody(handle) != null && lookup.isWithdrawn(handle);
   }
 
   public static void admitAll(
@@ -113,6 +122,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
       long handle, List<Command> commands, Shard shard, ShardLookup lookup, Counters counters) {
     List<RankedBody> bodies = Command.only(Send.class, commands).stream().map(Send::body).toList();
     List<Withdraw> withdrawals = Command.only(Withdraw.class, commands);
+    List<Erase> erasures = Command.only(Erase.class, commands);
+    boolean wasWithheld = !erasures.isEmpty() && isWithheld(handle, lookup);
     if (lookup.isErased(handle)) {
       bodies.stream()
           .min(RankedBody.ADMISSION_ORDER)
@@ -120,8 +131,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
     } else if (!bodies.isEmpty() || !withdrawals.isEmpty()) {
       apply(commands.get(0).id(), handle, bodies, withdrawals, shard, lookup, counters);
     }
-    for (Erase erase : Command.only(Erase.class, commands)) {
-      recordErasure(handle, erase.erased(), shard, lookup, counters);
+    for (Erase erase : erasures) {
+      recordErasure(handle, erase.erased(), wasWithheld, shard, lookup, counters);
     }
   }
 

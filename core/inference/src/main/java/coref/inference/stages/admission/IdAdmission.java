@@ -1,11 +1,14 @@
 package coref.inference.stages.admission;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import coref.inference.schema.Presence;
 import coref.inference.schema.Presence.Cover;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -35,8 +38,22 @@ public final class IdAdmission {
   /**
    * Takes the commands of one epoch in the order of their numbers. Only a withdrawal changes how a
    * body is ranked, so all bodies between two of them are ranked together.
+   *
+   * <p>If the id is out and only sends have come, those without a number are taken last. One may
+   * have followed the send that brings the id back, and must not be replaced in silence.
    */
   void apply(List<RankedBody> bodies, List<Cover> withdrawals) {
+    if (best != null && isOut() && withdrawals.isEmpty()) {
+      Map<Boolean, List<RankedBody>> byNumber =
+          bodies.stream().collect(partitioningBy(body -> Presence.numberOf(body.mention()) > 0));
+      applyInOrder(byNumber.get(true), withdrawals);
+      applyInOrder(byNumber.get(false), withdrawals);
+    } else {
+      applyInOrder(bodies, withdrawals);
+    }
+  }
+
+  private void applyInOrder(List<RankedBody> bodies, List<Cover> withdrawals) {
     NavigableMap<Long, List<RankedBody>> bodiesUpTo = new TreeMap<>();
     NavigableMap<Long, List<Cover>> withdrawalsAt = new TreeMap<>();
     withdrawals.forEach(
