@@ -39,6 +39,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A settled snapshot held a false merge that its mentions disprove](accuracy/settled-with-a-false-merge.md)
 - [Standard wording, or an agent's address in a text, joined namesakes](accuracy/shared-wording-joins-namesakes.md)
 - [A name with two commas joined unrelated companies](accuracy/two-commas-join-companies.md)
+- [An employer that the fit has not seen joins namesakes (open)](accuracy/new-employer-joins-namesakes.md)
+- [A prolific director was taken for a crowd](accuracy/prolific-namesake-falls-apart.md)
+- [The short labels of a form join namesakes (open)](accuracy/short-labels-join-namesakes.md)
+- [Wording that was used of one name alone joined its bearers](accuracy/wording-under-one-name.md)
 
 ## Backups
 
@@ -365,6 +369,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [The feed omitted the erasure of a withdrawn mention](erasure/feed-omits-a-withdrawn-mention.md)
 - [A filing's id outlasted its erasure](erasure/filing-id-outlasts-its-erasure.md)
 - [`erase --find` missed a name after a line break](erasure/find-misses-a-name-after-a-line-break.md)
+- [The feed omitted the erasure of a returning mention](erasure/feed-omits-the-erasure-of-a-returning-mention.md)
 
 ## Filings
 
@@ -632,6 +637,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A salvage doubted the mentions that its log vouched for](salvage/salvage-doubts-what-the-log-proves.md)
 - [A salvage erased a withdrawn mention, or served it again](salvage/salvage-erases-or-serves-a-withdrawn-mention.md)
 - [A salvage led an ambiguous id to somebody else](salvage/salvage-makes-an-id-certain.md)
+- [A deleted row kept a salvage from ending](salvage/deleted-row-stops-a-salvage.md)
+- [A salvaged older body takes a stranger's entity id (open)](salvage/older-body-takes-a-strangers-id.md)
 
 ## Security
 
@@ -776,6 +783,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A replacement on a busy service withdraws what a feed adds](tables/busy-replace-withdraws-what-a-feed-adds.md)
 - [A part followed the plan of a dead run](tables/part-follows-the-plan-of-a-dead-run.md)
 - [A body that had been replaced was dropped in silence](tables/replaced-body-is-dropped-in-silence.md)
+- [A rival that followed a mention's return was dropped in silence](tables/rival-after-a-return-is-dropped-in-silence.md)
 
 ## Upgrades
 
