@@ -281,6 +281,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A review of the tests that were changed or loosened](review-of-changed-tests.md)
 - [A review of the tests that were changed for 0.4.0](review-of-changed-tests-0.4.0.md)
 - [Review of the tests that were changed for 0.5.0](review-of-changed-tests-0.5.0.md)
+- [The promise check of 0.5.0](checks-of-0.5.0.md)
+- [What the fixes of 0.5.0 cost the main job](cost-of-0.5.0.md)
 - [The cases outside the tests, and the data and guides of earlier releases](cases-and-earlier-releases.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)

@@ -22,6 +22,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.query.changelog.EpochSummary;
 import coref.query.index.PassPosition;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.changelog.Publication;
@@ -194,11 +195,12 @@ final class EpochLoopTest {
                   idleTurns.addAndGet(method.getName().equals("latest") && beginsATurn() ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
-    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
+    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access)
+        implements Storage {
       @Override
       public void close() {}
     }
-    return new Parts(local.storage.log(), local.storage.blobs(), watched);
+    return new Parts(local.storage.log(), local.storage.blobs(), watched, local.storage.access());
   }
 
   private DistributorProgress watchedProgress() {
