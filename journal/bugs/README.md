@@ -306,6 +306,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A purge waited for good for a node with under 200 MiB free](disks/purge-on-a-full-node.md)
 - [A bookie went on writing to an emptied journal or entry log](disks/emptied-log-counts-as-whole.md)
 - [Two nodes stopped a dense cluster](disks/two-nodes-stop-dense-clusters.md)
+- [A rebuild of a settled snapshot moved a mention](disks/rebuild-moves-a-mention.md)
 
 ## Epochs
 

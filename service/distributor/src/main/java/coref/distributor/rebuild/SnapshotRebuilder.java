@@ -7,6 +7,7 @@ import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionStateBuilder;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.rebuild.DropCarriedSearchStage;
 import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
@@ -282,7 +283,10 @@ public final class SnapshotRebuilder {
       if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
         upgradeRecord(passes, base.provenance().format(), rebuilt);
       }
-      return passes.result(rebuilt, base.provenance().upgraded());
+      // The probes that a settled snapshot carries go on waiting for input.
+      ResolutionState state =
+          owesNoSearch ? ResolutionStateBuilder.builder(rebuilt).restless(0).build() : rebuilt;
+      return passes.result(state, base.provenance().upgraded());
     }
   }
 }
