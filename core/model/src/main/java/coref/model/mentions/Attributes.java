@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
  * it is read: a count, then keys and values by turns.
  */
 final class Attributes extends AbstractMap<String, String> {
-  private static final Attributes NONE = new Attributes(new byte[1]);
+  static final Attributes NONE = new Attributes(new byte[1]);
 
   private final byte[] packed;
 
@@ -24,7 +24,7 @@ final class Attributes extends AbstractMap<String, String> {
   private volatile String[] unpacked;
 
   /** Takes the binary form over. Its keys are distinct, and in order. */
-  private Attributes(byte[] packed) {
+  Attributes(byte[] packed) {
     this.packed = packed;
   }
 

@@ -63,6 +63,11 @@ public final class MentionJson {
    * @throws BadInputException with what to mend; the caller adds where
    */
   public static Mention parse(byte[] line, int from, int length) {
+    Mention plain = PlainLineParser.parse(line, from, length);
+    return plain != null ? plain : parseAnyLayout(line, from, length);
+  }
+
+  static Mention parseAnyLayout(byte[] line, int from, int length) {
     if (length > 5 && line[from] == 0 && line[from + 1] == 0) {
       throw new BadInputException(
           "this begins with zero bytes, as after a schema registry's serializer; write plain JSON");
@@ -151,6 +156,18 @@ public final class MentionJson {
     if (id == null) {
       requireNoEnvelope(extra.keySet());
     }
+    return checked(id, doc, type, name, attrs, context, revision, extra);
+  }
+
+  static Mention checked(
+      String id,
+      String doc,
+      String type,
+      String name,
+      Map<String, String> attrs,
+      String context,
+      long revision,
+      Map<String, String> extra) {
     return new Mention(
         checkId(id),
         doc,
@@ -212,7 +229,7 @@ public final class MentionJson {
         : Mention.withdrawal(checkId(id), revision, Mention.LAST_TICKET);
   }
 
-  private static CharBuffer decode(byte[] line, int from, int length) {
+  static CharBuffer decode(byte[] line, int from, int length) {
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
     } catch (CharacterCodingException e) {
