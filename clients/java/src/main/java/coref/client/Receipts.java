@@ -13,14 +13,18 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** The receipts of a client's requests, by which the service finds its mentions' conflicts. */
 public final class Receipts implements Closeable {
   /** About 25,000 mentions. */
   private static final int REQUEST_BYTES = 256 << 10;
+
+  private static final int PARALLEL_REQUESTS = 4;
 
   private final FileBackedOutputStream lines = new FileBackedOutputStream(8 << 20);
   private final FileBackedOutputStream replayedLines = new FileBackedOutputStream(8 << 20);
@@ -104,14 +108,23 @@ public final class Receipts implements Closeable {
 
   private List<JsonNode> check(FileBackedOutputStream receipts, String query, CorefClient client)
       throws IOException, InterruptedException {
-    List<JsonNode> answers = new ArrayList<>();
+    Map<Integer, JsonNode> answers = new ConcurrentSkipListMap<>();
     String head = String.join("\n", starts) + "\n";
-    try (BufferedReader in = receipts.asByteSource().asCharSource(US_ASCII).openBufferedStream()) {
-      for (String body; !(body = nextRequest(in)).isEmpty(); ) {
-        answers.add(unlessLost(client.post("/v1/receipts?" + query, head + body)));
+    try (BufferedReader in = receipts.asByteSource().asCharSource(US_ASCII).openBufferedStream();
+        ParallelTasks requests = new ParallelTasks(PARALLEL_REQUESTS)) {
+      for (int i = 0; ; i++) {
+        int index = i;
+        String body = nextRequest(in);
+        if (body.isEmpty()) {
+          break;
+        }
+        requests.start(
+            () ->
+                answers.put(index, unlessLost(client.post("/v1/receipts?" + query, head + body))));
       }
+      requests.awaitAll();
     }
-    return answers;
+    return List.copyOf(answers.values());
   }
 
   private static String nextRequest(BufferedReader in) throws IOException {

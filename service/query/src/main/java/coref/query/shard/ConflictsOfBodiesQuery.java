@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 
 /**
- * Finds the conflicts of one bucket in which a body with one of these {@link BodyFingerprint}s has
+ * Finds the conflicts of one shard in which a body with one of these {@link BodyFingerprint}s has
  * the role.
  */
 public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
@@ -66,16 +66,16 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
 
   public static CompletableFuture<Found> find(
       LongList fingerprints, Role role, ShardClient shards) {
-    Map<Integer, ConflictsOfBodiesQuery> byBucket = new HashMap<>();
+    Map<Integer, ConflictsOfBodiesQuery> byShard = new HashMap<>();
     for (long fingerprint : fingerprints) {
-      byBucket
+      byShard
           .computeIfAbsent(
-              Sharding.bucketOf(fingerprint),
-              bucket -> new ConflictsOfBodiesQuery(new LongOpenHashSet(1), role))
+              shards.sharding().shardOf(fingerprint),
+              shard -> new ConflictsOfBodiesQuery(new LongOpenHashSet(), role))
           .fingerprints
           .add(fingerprint);
     }
-    return shards.queryAll(List.copyOf(byBucket.values())).thenApply(Found::sum);
+    return shards.queryAll(List.copyOf(byShard.values())).thenApply(Found::sum);
   }
 
   @Override
@@ -99,8 +99,45 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     return new ConflictsOfBodiesQuery(fingerprints, Role.values()[in.count()]);
   }
 
+  /** Few buckets have a conflict, so it skips from one that has to the next. */
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
+    long[] sorted = fingerprints.longStream().sorted().toArray();
+    List<Found> each = new ArrayList<>();
+    for (int at = 0; at < sorted.length; ) {
+      int bucket = firstBucketWithConflict(sorted[at], sorted[sorted.length - 1], shard);
+      LongSet inBucket = new LongOpenHashSet(1);
+      for (; at < sorted.length && Sharding.bucketOf(sorted[at]) <= bucket; at++) {
+        if (Sharding.bucketOf(sorted[at]) == bucket) {
+          inBucket.add(sorted[at]);
+        }
+      }
+      if (!inBucket.isEmpty()) {
+        each.add(new ConflictsOfBodiesQuery(inBucket, role).findInOneBucket(shard));
+      }
+    }
+    Found found = Found.sum(each);
+    write(found.losers, out);
+    out.string(found.example);
+  }
+
+  /** Among the buckets of these keys and those between, or else a number beyond all buckets. */
+  private static int firstBucketWithConflict(long first, long last, ShardLookup shard) {
+    int[] bucket = {Sharding.BUCKETS};
+    shard
+        .rows()
+        .scan(
+            InferenceTables.CONFLICTS,
+            Sharding.colocatedKey(first, 0),
+            Sharding.colocatedKey(last, -1),
+            (key, row) -> {
+              bucket[0] = Sharding.bucketOf(key);
+              return false;
+            });
+    return bucket[0];
+  }
+
+  private Found findInOneBucket(ShardLookup shard) {
     LongSet ids = LongOpenHashSet.toSet(fingerprints.longStream().map(BodyFingerprint::idPart));
     List<Found> each = new ArrayList<>();
     conflictsById(ids, shard)
@@ -115,9 +152,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
                 }
               }
             });
-    Found found = Found.sum(each);
-    write(found.losers, out);
-    out.string(found.example);
+    return Found.sum(each);
   }
 
   private record Loser(Mention body, long fingerprint, Optional<ConflictCause> cause) {}
