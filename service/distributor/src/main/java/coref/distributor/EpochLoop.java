@@ -172,7 +172,7 @@ public final class EpochLoop implements AutoCloseable {
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
     this.refits = new RefitRetrySchedule(storage.pointer(), builder.clock());
-    this.expansions = new ExpansionSchedule(builder.clock());
+    this.expansions = new ExpansionSchedule(builder.clock(), storage.pointer().requests());
     this.debouncer = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
         new IdleSearchScheduler(

@@ -121,6 +121,7 @@ final class EpochStarter {
           && !releases
           && refitRequests == base.refitRequests()
           && debouncer.lagsBehindFeed()
+          && !expansions.isSettlingAwaited(base)
           && shortEpochs.takeIfDue(base, cut.mentionsSince(base.cut()))) {
         LOG.info("epoch {}: following the short plan", base.epoch() + 1);
         prelude = prelude.then(BuildAttempt::useShortPlan);

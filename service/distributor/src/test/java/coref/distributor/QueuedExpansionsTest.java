@@ -139,6 +139,20 @@ final class QueuedExpansionsTest {
   }
 
   @Test
+  void withTheNextEpochOfAFeedIfAClientWaits() throws Exception {
+    local.storage.pointer().requests().requestSettlingUntil(latest().epoch());
+    appendStrangers(1);
+    assertThat(hasExpanded(turn(Duration.ZERO))).isFalse();
+
+    local.storage.pointer().requests().requestSettlingUntil(latest().epoch() + 2);
+    appendStrangers(450);
+    assertThat(hasExpanded(turn(Duration.ZERO))).as("a day is not held up").isFalse();
+    appendStrangers(1);
+    assertThat(hasExpanded(turn(Duration.ZERO))).isTrue();
+    assertThat(latest().resolution().hasNoWorkLeft()).isTrue();
+  }
+
+  @Test
   void notWithTheLateRequestsOfADay() throws Exception {
     appendStrangers(450);
     assertThat(hasExpanded(turn(Duration.ofMinutes(3)))).isFalse();

@@ -113,6 +113,13 @@ final class ShortEpochsTest {
   }
 
   @Test
+  void noEpochIsShortWhileAClientWaits() throws Exception {
+    local.storage.pointer().requests().requestSettlingUntil(Long.MAX_VALUE);
+    feed(COSTLY_EPOCHS, 3, step -> people.mentions("f" + step + "-", 40, PEOPLE));
+    assertThat(shapes()).doesNotContain("s");
+  }
+
+  @Test
   void neitherALargeEpochNorTheNextIsShort() throws Exception {
     feed(COSTLY_EPOCHS, 4, step -> people.mentions("f" + step + "-", step == 1 ? 500 : 40, PEOPLE));
     assertThat(shapes()).startsWith("FFFs");

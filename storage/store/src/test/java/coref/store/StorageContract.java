@@ -362,6 +362,14 @@ public abstract class StorageContract {
   }
 
   @Test
+  void theHighestRequestForSettlingCounts() throws Exception {
+    long before = storage.pointer().requests().settlingRequestedUntil();
+    storage.pointer().requests().requestSettlingUntil(before + 3);
+    storage.pointer().requests().requestSettlingUntil(before + 2);
+    assertThat(storage.pointer().requests().settlingRequestedUntil()).isEqualTo(before + 3);
+  }
+
+  @Test
   void theRecordOfAttemptsOutlivesARestart() throws Exception {
     EpochAttempts attempts =
         EpochAttempts.of(7).running(PassScope.of(PassScope.Kind.ISOLATED, KeyRange.ALL));

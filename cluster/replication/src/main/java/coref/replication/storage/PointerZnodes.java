@@ -43,6 +43,13 @@ record PointerZnodes(
     commitAsLeader(put(znode, bytes));
   }
 
+  /** For a hint, which may be lost. */
+  void write(String znode, byte[] bytes) throws IOException {
+    List<Op> write = List.of(put(znode, bytes));
+    ZooKeeper session = session();
+    ZooKeeperClients.call(() -> session.multi(write));
+  }
+
   /** For an operator's request, which is then acknowledged. */
   void writeDurably(String znode, byte[] bytes) throws IOException {
     try {

@@ -1,6 +1,7 @@
 package coref.replication.storage;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.model.tuning.TuningRequest;
 import coref.store.snapshot.DataLoss;
@@ -14,6 +15,7 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
     implements OperatorRequests {
   private static final String BACKUPS = "/coref/backups";
   private static final String NOTES_PREFIX = "/coref/notes-on-";
+  private static final String SETTLING = "/coref/settling-until";
   private static final int MAX_TUNING_TRIES = 20;
 
   @Override
@@ -97,6 +99,19 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
         ZooKeeperClients.call(
             () -> znodes.curator().checkExists().forPath(EpochPointerState.RETRIES));
     return retries == null ? 0 : retries.getVersion() + 1;
+  }
+
+  /** Most gateways find that another has asked already, and write nothing. */
+  @Override
+  public void requestSettlingUntil(long epoch) throws IOException {
+    if (settlingRequestedUntil() < epoch) {
+      znodes.write(SETTLING, Longs.toByteArray(epoch));
+    }
+  }
+
+  @Override
+  public long settlingRequestedUntil() throws IOException {
+    return znodes.read(SETTLING).map(Longs::fromByteArray).orElse(0L);
   }
 
   @Override

@@ -2,14 +2,16 @@ package coref.distributor.maintenance;
 
 import coref.inference.context.CounterNames;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
  * Decides which epoch takes up the {@linkplain coref.inference.updates.SubEntityExpander queue of
  * large expansions}: one of its own in the first lull, which yields to any other work, or else one
- * with mentions, once the queue has waited too long. No snapshot is called settled until then. See
- * journal/queued-expansions.md.
+ * with mentions, once the queue has waited too long or a client waits for it. No snapshot is called
+ * settled until then. See journal/queued-expansions.md.
  */
 public final class ExpansionSchedule {
   /** What else the epoch has to do, and so how long the queue yields to it. */
@@ -29,6 +31,7 @@ public final class ExpansionSchedule {
   }
 
   private final LongSupplier clock;
+  private final OperatorRequests requests;
   private long publishedAt;
 
   /** When the queue was last known to be empty, or was last taken up. */
@@ -40,7 +43,8 @@ public final class ExpansionSchedule {
   private boolean hasFailedAlone;
 
   /** The clock is monotonic, in nanoseconds. */
-  public ExpansionSchedule(LongSupplier clock) {
+  public ExpansionSchedule(LongSupplier clock, OperatorRequests requests) {
+    this.requests = requests;
     this.clock = clock;
     publishedAt = clock.getAsLong();
     takenAt = publishedAt;
@@ -48,12 +52,18 @@ public final class ExpansionSchedule {
   }
 
   /** Whether the epoch after this snapshot is to take up the queue. */
-  public boolean isDue(Manifest published, Waiting waiting) {
+  public boolean isDue(Manifest published, Waiting waiting) throws IOException {
     long now = clock.getAsLong();
     return published.resolution().queuedExpansions() > 0
         && (now - takenAt >= Waiting.BURST.nanos
             || (waiting != Waiting.BURST && now - feedSince >= Waiting.FEED.nanos)
-            || (waiting == Waiting.NOTHING && now - publishedAt >= waiting.nanos));
+            || (waiting == Waiting.NOTHING && now - publishedAt >= waiting.nanos)
+            || (waiting != Waiting.BURST && isSettlingAwaited(published)));
+  }
+
+  /** Whether a client waits for the epoch after this snapshot to be settled. */
+  public boolean isSettlingAwaited(Manifest published) throws IOException {
+    return published.epoch() < requests.settlingRequestedUntil();
   }
 
   /** The epoch of a lull has failed. Only an ordinary one can divide its work, or give it up. */

@@ -5,12 +5,16 @@ import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.Barrier;
+import coref.client.CorefClient;
 import coref.client.IngestClient;
 import coref.client.backup.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportFile;
+import coref.store.snapshot.OperatorRequests;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +22,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LoadsTest {
@@ -162,6 +167,25 @@ final class LoadsTest {
         assertThat(city(fixture, "a")).isEqualTo(shared ? "Hull" : "York");
         assertThat(city(fixture, "b")).isEqualTo("Hull");
       }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void pollingABarrierAsksTheEpochsToSettleUnlessItIsStamped() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      CorefClient client = fixture.client();
+      OperatorRequests requests = fixture.files.pointer().requests();
+      var unused = Barrier.isLost(Barrier.takeStamped(client).path("barrier").asText(), client);
+      JsonNode taken = client.get("/v1/barrier");
+      assertThat(requests.settlingRequestedUntil()).isZero();
+
+      client.get("/v1/barrier?barrier=" + taken.path("barrier").asText());
+      while (requests.settlingRequestedUntil() == 0) {
+        Thread.sleep(5);
+      }
+      assertThat(requests.settlingRequestedUntil())
+          .isEqualTo(taken.at("/snapshot/epoch").asLong() + 2);
     }
   }
 

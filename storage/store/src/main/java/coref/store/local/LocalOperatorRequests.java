@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** The counts of requests are files. A consent is not stored, so a restart asks for it again. */
@@ -21,6 +22,7 @@ final class LocalOperatorRequests implements OperatorRequests {
   private volatile long refitRequests;
   private volatile long retryRequests;
   private volatile int requestedShards;
+  private final AtomicLong settlingUntil = new AtomicLong();
   private volatile TuningRequest tuning;
   private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
 
@@ -119,6 +121,16 @@ final class LocalOperatorRequests implements OperatorRequests {
   @Override
   public long retryRequests() {
     return retryRequests;
+  }
+
+  @Override
+  public void requestSettlingUntil(long epoch) {
+    settlingUntil.accumulateAndGet(epoch, Math::max);
+  }
+
+  @Override
+  public long settlingRequestedUntil() {
+    return settlingUntil.get();
   }
 
   @Override

@@ -50,6 +50,15 @@ public interface OperatorRequests {
   /** How many such retries were ever asked for. A resolution says how many it has processed. */
   long retryRequests() throws IOException;
 
+  /**
+   * Says that a client waits for a settled snapshot, so the epochs up to this one are to put no
+   * search off. Any node may. It need not last, since the client asks again.
+   */
+  void requestSettlingUntil(long epoch) throws IOException;
+
+  /** The highest such epoch, or 0. It may lag. */
+  long settlingRequestedUntil() throws IOException;
+
   /** Asks, durably, that the shards are split until there are so many. Any node may. */
   void requestShards(int shards) throws IOException;
 

@@ -55,6 +55,8 @@ public final class BarrierEndpoint implements AutoCloseable {
   /** A snapshot that lacks some of the log. It always will, so the log is asked only once. */
   private volatile Lineage incomplete;
 
+  private volatile long settlingUntil;
+
   public BarrierEndpoint(Deployment deployment, SnapshotSelector epochs) {
     this.deployment = deployment;
     this.epochs = epochs;
@@ -65,6 +67,10 @@ public final class BarrierEndpoint implements AutoCloseable {
     String text = request.parameter("barrier");
     Lineage.Token given = text == null ? null : Lineage.Token.decode(text, "barrier");
     boolean stamped = request.flag("stamped");
+    // A stamped barrier is asked about to learn of a loss, and not to wait.
+    if (given != null && !isStamped(given)) {
+      var unused = epochs.latest().thenAccept(this::requestSettling);
+    }
     return epochs
         .laterThanAsked(request)
         .thenCompose(waited -> epochs.latest())
@@ -72,6 +78,24 @@ public final class BarrierEndpoint implements AutoCloseable {
             snapshot ->
                 (given == null ? take(stamped, snapshot) : read(given))
                     .thenCompose(barrier -> state(barrier, snapshot)));
+  }
+
+  /**
+   * A feed puts off some of its search, but not while a client waits. The next epoch may have
+   * begun, so the request is for the one after it too. If it fails, the client's next poll repeats
+   * it.
+   */
+  private void requestSettling(Manifest newest) {
+    long until = newest.epoch() + 2;
+    if (until > settlingUntil) {
+      var unused =
+          counters.call(
+              () -> {
+                deployment.storage().pointer().requests().requestSettlingUntil(until);
+                settlingUntil = until;
+                return null;
+              });
+    }
   }
 
   private CompletableFuture<Barrier> take(boolean stamped, Manifest snapshot) {
@@ -82,12 +106,16 @@ public final class BarrierEndpoint implements AutoCloseable {
 
   private CompletableFuture<Barrier> read(Lineage.Token given) {
     LongBuffer values = given.values();
-    if (values.limit() < 3) {
+    if (!isStamped(given)) {
       return completedFuture(new Barrier(given.lineage(), values.get(0), null, false));
     }
     Stamp stamp = new Stamp(values.get(1), values.get(2));
     return withStamps(
         () -> new Barrier(given.lineage(), values.get(0), stamp, !stamps.includes(stamp)));
+  }
+
+  private static boolean isStamped(Lineage.Token barrier) {
+    return barrier.values().limit() >= 3;
   }
 
   private <T> CompletableFuture<T> withStamps(Callable<T> work) {
