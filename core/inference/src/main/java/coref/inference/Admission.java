@@ -112,7 +112,10 @@ final class Admission {
   static final Plan<PassState> RELEASE_EXPANSIONS =
       when(
           "the queue of large expansions is due",
-          pass -> pass.spec.releasesExpansions() && pass.resumes,
+          pass ->
+              pass.resumes
+                  && (pass.spec.releasesExpansions()
+                      || (pass.releasesExpansions() && pass.previous.queuedExpansions() > 0)),
           stage(
               ReleaseExpansionsStage.class,
               pass -> new ReleaseExpansionsStage(pass.previous.generation())));

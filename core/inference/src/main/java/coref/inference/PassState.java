@@ -34,6 +34,11 @@ final class PassState {
   /** With so many, all shards wait longer for the stages of a small expansion than it takes. */
   private static final int MANY_SHARDS = 64;
 
+  /** A pass of more mentions than both of these takes about as long as the largest expansion. */
+  private static final long MAX_QUEUING_MENTIONS = 10_000;
+
+  private static final long MAX_QUEUING_PER_SHARD = 100;
+
   final Pipeline workers;
   final ResolutionState previous;
   final PassSpec spec;
@@ -127,12 +132,19 @@ final class PassState {
     return previous.model() == null ? model.model() : fitted;
   }
 
+  /** A pass that is large itself does all expansions, and needs no further epoch for them. */
+  boolean releasesExpansions() {
+    long most = Math.max(MAX_QUEUING_MENTIONS, MAX_QUEUING_PER_SHARD * workers.sharding().shards());
+    return spec.releasesExpansions()
+        || (read > most && recovery() == null && !(spec.kind() instanceof PassKind.Feed));
+  }
+
   Marks allowedMarks() {
     if (expansionsSoFar() >= StoppingRule.MAX_EXPANSIONS) {
       return Marks.TRANSFERS;
     }
     // The epoch that takes the queue leaves none, or a steady feed would never be settled.
-    if (!attaches() || spec.releasesExpansions()) {
+    if (!attaches() || releasesExpansions()) {
       return Marks.ANY;
     }
     return workers.sharding().shards() < MANY_SHARDS ? Marks.QUEUING_LARGE : Marks.QUEUING_ALL;

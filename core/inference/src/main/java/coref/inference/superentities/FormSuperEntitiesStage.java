@@ -9,6 +9,9 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collections;
 import java.util.List;
 
@@ -21,6 +24,8 @@ import java.util.List;
  * component. The center of the strongest edge in any neighbourhood stays where it is, so every
  * round makes progress.
  *
+ * <p>The mentions of an expansion go where their entity goes, which needs no edge for that.
+ *
  * <p>An entity that is too large to move stays, and marks some of its mentions for the center. The
  * next epoch transfers those, and the rest finds the center again, until it is small enough.
  */
@@ -28,7 +33,7 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage.Mail
   @Override
   public Channels channels() {
     return new Channels()
-        .reads(CandidateEdge.CHANNEL)
+        .reads(CandidateEdge.CHANNEL, SummaryRevision.CHANNEL)
         .sends(
             SuperEntityMember.CHANNEL,
             SubEntityExpander.PageMark.CHANNEL,
@@ -37,12 +42,23 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage.Mail
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    Long2ObjectMap<List<SummaryRevision>> expansions = new Long2ObjectLinkedOpenHashMap<>();
+    expansions.defaultReturnValue(List.of());
+    exchange.forEachKey(SummaryRevision.CHANNEL, expansions::put);
     exchange.forEachKey(
-        CandidateEdge.CHANNEL, (entity, edges) -> place(entity, edges, shard, exchange, counters));
+        CandidateEdge.CHANNEL,
+        (entity, edges) ->
+            place(entity, edges, expansions.remove(entity), shard, exchange, counters));
+    expansions.forEach((entity, expansion) -> stay(entity, new long[0], expansion, exchange));
   }
 
   private void place(
-      long entity, List<CandidateEdge> edges, Shard shard, Exchange exchange, Counters counters) {
+      long entity,
+      List<CandidateEdge> edges,
+      List<SummaryRevision> expansion,
+      Shard shard,
+      Exchange exchange,
+      Counters counters) {
     CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
     boolean follows = best.center() != entity && best.gain() > 0;
     boolean leaves = follows;
@@ -61,10 +77,16 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage.Mail
       otherKeys = new long[0];
     }
     if (leaves) {
-      new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys)
+      new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys, expansion)
           .sendAndCount(best.center(), shard, exchange, counters);
     } else {
-      new SuperEntityMember(entity, new byte[0], new long[0], 0, otherKeys).send(entity, exchange);
+      stay(entity, otherKeys, expansion, exchange);
     }
+  }
+
+  private static void stay(
+      long entity, long[] otherKeys, List<SummaryRevision> expansion, Exchange exchange) {
+    new SuperEntityMember(entity, new byte[0], new long[0], 0, otherKeys, expansion)
+        .send(entity, exchange);
   }
 }

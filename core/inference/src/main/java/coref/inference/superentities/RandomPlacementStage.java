@@ -8,6 +8,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.inference.context.RoundContext;
 import coref.inference.updates.EntityUpdates;
+import java.util.List;
 
 /** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
 public record RandomPlacementStage(RoundContext context) implements Stage {
@@ -23,7 +24,7 @@ public record RandomPlacementStage(RoundContext context) implements Stage {
         context.tables().entities(),
         (entity, row) -> {
           long owner = randomOwner(entity, context, shard.sharding());
-          new SuperEntityMember(entity, row, new long[0], 0, new long[0])
+          new SuperEntityMember(entity, row, new long[0], 0, new long[0], List.of())
               .sendAndCount(owner, shard, exchange, counters);
           return true;
         });

@@ -1,7 +1,10 @@
 package coref.inference.superentities;
 
 import coref.inference.entities.StoredEntity;
+import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
+import coref.model.Model;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -24,5 +27,16 @@ public record SuperEntity(
   public static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
     List<UnpackedEntity> start = entities.stream().map(StoredEntity::unpacked).toList();
     return new SuperEntity(host, entities, start, false, probes);
+  }
+
+  /** The start for an entity whose revised mentions may have become someone else's. */
+  public static List<UnpackedEntity> withEachAlone(
+      List<MoveUnit> remaining, List<MoveUnit> revised, Model model) {
+    List<UnpackedEntity> start = new ArrayList<>();
+    if (!remaining.isEmpty()) {
+      start.add(UnpackedEntity.of(remaining, model));
+    }
+    revised.forEach(unit -> start.add(UnpackedEntity.of(unit)));
+    return start;
   }
 }

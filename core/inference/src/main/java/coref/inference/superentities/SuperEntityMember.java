@@ -5,8 +5,12 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.EntityMembers;
+import coref.inference.updates.SummaryRevision;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An entity that goes to the owner of a super-entity for one round.
@@ -15,14 +19,32 @@ import coref.inference.schema.EntityMembers;
  * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
+ * @param expansion its mentions that the owner first samples one by one again
  */
-public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
+public record SuperEntityMember(
+    long entity,
+    byte[] row,
+    long[] keys,
+    long gain,
+    long[] otherKeys,
+    List<SummaryRevision> expansion) {
   public static final Channel<SuperEntityMember> CHANNEL =
-      Channel.of(
-          "super_entity_members",
-          (it, out) ->
-              out.key(it.entity).bytes(it.row).keys(it.keys).varint(it.gain).keys(it.otherKeys),
-          in -> new SuperEntityMember(in.key(), in.bytes(), in.keys(), in.varint(), in.keys()));
+      Channel.of("super_entity_members", SuperEntityMember::writeTo, SuperEntityMember::read);
+
+  private void writeTo(ByteWriter out) {
+    out.key(entity).bytes(row).keys(keys).varint(gain).keys(otherKeys).varint(expansion.size());
+    expansion.forEach(revision -> revision.writeTo(out));
+  }
+
+  private static SuperEntityMember read(ByteReader in) {
+    return new SuperEntityMember(
+        in.key(),
+        in.bytes(),
+        in.keys(),
+        in.varint(),
+        in.keys(),
+        Stream.generate(() -> SummaryRevision.read(in)).limit(in.count()).toList());
+  }
 
   public void send(long center, Exchange exchange) {
     exchange.send(CHANNEL, center, this);
@@ -34,6 +56,10 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
     if (home.sharding().shardOf(center) != home.index()) {
       counters.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
     }
+  }
+
+  public boolean expands() {
+    return !expansion.isEmpty();
   }
 
   public boolean stays() {

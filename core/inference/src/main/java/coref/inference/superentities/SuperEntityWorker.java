@@ -22,11 +22,13 @@ import coref.inference.subentities.UnpackedEntity;
 import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.MemberPageWriter;
 import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -83,8 +85,7 @@ public final class SuperEntityWorker {
   }
 
   /**
-   * Counts the score of an entity as it is, before {@link coref.inference.updates.SummaryRevision}
-   * changes its summaries.
+   * Counts the score of an entity as it is, before {@link SummaryRevision} changes its summaries.
    */
   public void subtractScore(StoredEntity entity) {
     gain -= entity.summary().score();
@@ -129,23 +130,51 @@ public final class SuperEntityWorker {
    * much.
    */
   public void regroup(SuperEntity group) {
-    List<UnpackedEntity> after = search(group, Sampler::enqueueAll);
+    List<UnpackedEntity> after = regrouped(group.center(), group.start());
+    gain += scoreOf(after);
+    record(group, after);
+  }
+
+  /**
+   * The parts that {@link #regroup} would make of the entity, the largest first. The caller records
+   * them, in a super-entity that it rewrites.
+   */
+  public List<UnpackedEntity> expand(StoredEntity entity, List<SummaryRevision> revisions) {
+    List<UnpackedEntity> start =
+        SuperEntity.withEachAlone(
+            SummaryRevision.remaining(entity, revisions, model, exchange),
+            SummaryRevision.added(entity, revisions, model, exchange),
+            model);
+    return regrouped(entity.id(), start).stream()
+        .sorted(Comparator.comparingLong(part -> -part.summary().size()))
+        .toList();
+  }
+
+  private List<UnpackedEntity> regrouped(long center, List<UnpackedEntity> start) {
+    if (isOneUnit(start)) {
+      return start;
+    }
+    OwnedEntities entities = new OwnedEntities(model, start);
+    optimize(entities, center, Sampler::enqueueAll);
+    List<UnpackedEntity> after = entities.entities();
     Summary first = after.get(0).summary();
     if (after.size() > 1 && after.stream().allMatch(part -> first.sameType(part.summary()))) {
       List<MoveUnit> units = after.stream().flatMap(part -> part.units().stream()).toList();
       UnpackedEntity whole = UnpackedEntity.of(units, model);
-      long loss = whole.summary().score() - scoreOf(after);
-      if (loss > 0) {
-        gain += loss;
-        after = List.of(whole);
+      if (whole.summary().score() > scoreOf(after)) {
+        return List.of(whole);
       }
     }
-    record(group, after);
+    return after;
+  }
+
+  private static boolean isOneUnit(List<UnpackedEntity> entities) {
+    return entities.size() == 1 && entities.get(0).units().size() == 1;
   }
 
   private List<UnpackedEntity> search(SuperEntity group, Consumer<Sampler> opening) {
     List<UnpackedEntity> after = group.start();
-    if (after.size() > 1 || after.get(0).units().size() > 1) {
+    if (!isOneUnit(after)) {
       OwnedEntities entities = new OwnedEntities(model, group.start());
       gain -= group.rewrite() ? 0 : entities.score();
       optimize(entities, group.center(), opening);

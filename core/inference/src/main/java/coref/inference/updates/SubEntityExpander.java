@@ -36,9 +36,9 @@ import java.util.function.Predicate;
  * EntityUpdates}, and need no stage of their own.
  *
  * <p>A large expansion takes one worker seconds, and seldom changes anything. In a large cluster
- * even a small one costs all workers some stages. So where mentions wait for the epoch, its marks
- * are only <i>queued</i>: they stay in the table and have no effect, until a later epoch
- * {@linkplain #release releases} them. See journal/queued-expansions.md.
+ * even a small one costs all workers some stages. So in a small epoch its marks are only
+ * <i>queued</i>: they stay in the table and have no effect, until a later epoch {@linkplain
+ * #release releases} them. See journal/queued-expansions.md.
  */
 public final class SubEntityExpander {
 

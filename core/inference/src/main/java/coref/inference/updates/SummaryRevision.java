@@ -3,6 +3,7 @@ package coref.inference.updates;
 import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -23,14 +24,18 @@ import java.util.List;
  */
 public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] summary) {
   public static final Channel<SummaryRevision> CHANNEL =
-      Channel.of(
-          "revisions",
-          (it, out) ->
-              out.varint(it.isRemoval ? 1 : 0).fixed64(it.handle).signed(it.page).bytes(it.summary),
-          in -> new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes()));
+      Channel.of("revisions", SummaryRevision::writeTo, SummaryRevision::read);
 
   /** In place of a page. */
   private static final long TRANSFERRED = -2;
+
+  public void writeTo(ByteWriter out) {
+    out.varint(isRemoval ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
+  }
+
+  public static SummaryRevision read(ByteReader in) {
+    return new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes());
+  }
 
   /** Sends a mention of a large entity to the one that it is merging with. */
   public static void sendTransfer(long entity, long handle, Summary summary, Exchange exchange) {

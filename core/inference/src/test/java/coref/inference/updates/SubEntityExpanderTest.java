@@ -3,6 +3,8 @@ package coref.inference.updates;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channels;
+import coref.dataflow.Counters;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.InvariantChecker;
@@ -179,6 +181,85 @@ final class SubEntityExpanderTest {
       assertThat(day.queuedExpansions() > 0).isEqualTo(queued);
       assertThat(fixed.totals().get(CounterNames.EXPANDED) == before).isEqualTo(queued);
     }
+  }
+
+  @Test
+  void aLargeDayPartsALargeFalseMergeInItsOwnEpoch() {
+    resolver.resolve(send(people.mentions("more", 4000, 3000)));
+    fuse(filings("Henry", 0, 5000), null);
+    List<Mention> later = new ArrayList<>(filings("Henry", 5000, 15_000));
+    later.addAll(filings("Lucas", 0, 400));
+
+    fuse(later, InvariantChecker.of(resolver, corpus).get("Henry0"));
+
+    assertThat(resolver.resolution().queuedExpansions()).isZero();
+    assertThat(mentionsOfLucasWithHenry()).isZero();
+  }
+
+  @Test
+  void aLargeDayTakesAlongWhatSmallEpochsHaveQueued() {
+    resolver.resolve(send(people.mentions("more", 8000, 3000)));
+    fuse(filings("Henry", 0, 2000), null);
+    List<Mention> later = new ArrayList<>(filings("Henry", 2000, 2100));
+    later.addAll(filings("Lucas", 0, 60));
+    fuse(later, InvariantChecker.of(resolver, corpus).get("Henry0"));
+    assertThat(resolver.resolution().queuedExpansions()).isPositive();
+
+    resolver.advance(send(people.mentions("day", 10_500, 3000)), false);
+
+    assertThat(resolver.resolution().queuedExpansions()).isZero();
+    assertThat(mentionsOfLucasWithHenry()).isZero();
+  }
+
+  /** Every collapsed entity is marked, so centers and satellites are among them. */
+  @ParameterizedTest
+  @CsvSource({"2", "64"})
+  void theFirstRoundOfADayTakesItsExpansionsAlong(int shards) {
+    corpus.clear();
+    try (InMemoryResolver fixed =
+        new InMemoryResolver(shards, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
+      fixed.resolve(send(people.mentions("old", 12_000, 3000)));
+      int before = fixed.rounds().size();
+      List<String> tasks = new ArrayList<>();
+      fixed.intercept(
+          stage -> {
+            tasks.add(stage.name());
+            return stage instanceof InitialClusteringStage first && first.context().round() == 0
+                ? first.then(markingAll(first.context()))
+                : stage;
+          });
+
+      ResolutionState day = fixed.advance(send(people.mentions("day", 11_000, 3000)), false);
+
+      assertThat(day.queuedExpansions()).isZero();
+      Counters round = fixed.rounds().get(before + 1);
+      assertThat(round.get(CounterNames.EXPANDED_AT_ONCE)).isGreaterThan(5000);
+      assertThat(round.get(CounterNames.GAIN)).isPositive();
+      assertThat(tasks)
+          .containsSequence(
+              "InitialClusteringStage",
+              "BlockingStage",
+              "SelectCandidatesStage",
+              "ScoreCandidatesStage+SendExpansionsStage",
+              "FormSuperEntitiesStage",
+              "SampleSuperEntitiesStage");
+      InvariantChecker.of(fixed, corpus);
+    }
+  }
+
+  private static Stage markingAll(RoundContext context) {
+    return Stage.of(
+        new Channels().sends(SubEntityExpander.PageMark.CHANNEL),
+        (shard, exchange, counters) -> {
+          SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+          shard.scan(
+              context.tables().entities(),
+              (id, row) -> {
+                worker.markForExpansion(worker.load(id).units());
+                return true;
+              });
+          worker.report(counters);
+        });
   }
 
   private long mentionsOfLucasWithHenry() {

@@ -13,7 +13,8 @@ import coref.model.Model;
 
 /**
  * Sends the mentions that this pass's own search has marked for expansion to their entities, for a
- * further {@link InitialClusteringStage}. None of the marks may be that of a transfer.
+ * round's sampling or a further {@link InitialClusteringStage}. None of the marks may be that of a
+ * transfer.
  */
 public record SendExpansionsStage(RoundContext context) implements Stage {
   @Override
@@ -30,5 +31,6 @@ public record SendExpansionsStage(RoundContext context) implements Stage {
         SubEntityExpander.markedWithinBudget(shard, lookup, context.settings(), any -> true)) {
       sender.expand(handle, model.summarize(lookup.effectiveMention(handle)));
     }
+    SubEntityExpander.clearDone(shard);
   }
 }

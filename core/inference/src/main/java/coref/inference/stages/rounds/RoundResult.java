@@ -23,6 +23,6 @@ record RoundResult(
         round.get(CounterNames.PROBING),
         round.get(CounterNames.LARGE_WAITING),
         round.get(CounterNames.PAGES_MOVED),
-        round.get(CounterNames.EXPANSIONS) > 0);
+        round.get(CounterNames.EXPANDED_AT_ONCE) > 0);
   }
 }

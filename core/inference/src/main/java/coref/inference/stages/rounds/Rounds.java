@@ -43,14 +43,27 @@ public final class Rounds {
   private static final Plan<Search> APPLY_PAGES =
       when("pages of mentions have moved", search -> search.round().pagesMoved() > 0, APPLY);
 
-  /** The paper's round, once the candidates are paired. */
+  private static final Plan<Search> SEND_EXPANSIONS =
+      stage(SendExpansionsStage.class, SendExpansionsStage::new);
+
+  /**
+   * The paper's round, once the candidates are paired. The marks of the last sampling have reached
+   * their mentions by the time of the scoring, so their expansion needs no barrier of its own.
+   */
   private static final Plan<Search> ROUND =
       sequence(
           note(Search::beginRound),
           stage(SelectCandidatesStage.class, SelectCandidatesStage::new),
           stage(ScoreCandidatesStage.class, ScoreCandidatesStage::new),
+          when(
+              "mentions are marked for expansion",
+              Search::mayExpandInRound,
+              note(Search::takeMarks),
+              SEND_EXPANSIONS),
           AWAIT,
-          stopIf("no pair gains", search -> search.round().edges() == 0),
+          stopIf(
+              "no pair gains, and no mention is marked",
+              search -> search.round().edges() == 0 && !search.round().isExpansion()),
           stage(FormSuperEntitiesStage.class, FormSuperEntitiesStage::new),
           SAMPLE);
 
@@ -82,13 +95,13 @@ public final class Rounds {
               AWAIT),
           ROUND);
 
-  /** Samples the mentions that the search has marked, and then those that this marks. */
+  /** Samples the marked mentions that no round has taken along, and then those that this marks. */
   private static final Plan<Search> EXPAND =
       repeat(
           "the expansion",
           stopIf("no mention is marked, or another epoch follows", search -> !search.mayExpand()),
           note(Search::beginExpansion),
-          stage(SendExpansionsStage.class, SendExpansionsStage::new),
+          SEND_EXPANSIONS,
           Plan.stage(InitialClusteringStage.class, Search::samplingOfExpansions),
           AWAIT,
           FOLLOW_EDGES.abridged("the rounds, as above"));

@@ -10,6 +10,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
+import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityMember;
 import coref.inference.superentities.SuperEntityWorker;
@@ -37,7 +38,8 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
   public Channels channels() {
     return SuperEntityWorker.channels(context)
         .and(EntityUpdates.APPLYING)
-        .reads(SuperEntityMember.CHANNEL);
+        .reads(SuperEntityMember.CHANNEL)
+        .sends(EntityUpdates.PAGE_REMOVALS);
   }
 
   @Override
@@ -53,7 +55,8 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
       long center, List<SuperEntityMember> members, SuperEntityWorker worker, Counters counters) {
     members.sort(CENTER_THEN_HIGHEST_GAIN);
     boolean hosted = members.get(0).stays();
-    if (hosted && members.size() == 1 && members.get(0).otherKeys().length == 0) {
+    boolean expands = members.stream().anyMatch(SuperEntityMember::expands);
+    if (hosted && members.size() == 1 && members.get(0).otherKeys().length == 0 && !expands) {
       return;
     }
     List<StoredEntity> entities = new ArrayList<>();
@@ -73,32 +76,51 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
         counters.add(CounterNames.LARGE_WAITING, size);
       }
     }
+    List<UnpackedEntity> start = new ArrayList<>(members.size());
+    int[] firstUnits = new int[members.size() + 1];
+    for (int i = 0; i < members.size(); i++) {
+      StoredEntity entity = entities.get(i);
+      if (expands) {
+        worker.subtractScore(entity);
+      }
+      List<UnpackedEntity> parts =
+          members.get(i).expands()
+              ? worker.expand(entity, members.get(i).expansion())
+              : List.of(entity.unpacked());
+      firstUnits[i + 1] = firstUnits[i];
+      for (UnpackedEntity part : parts) {
+        start.add(part);
+        firstUnits[i + 1] += part.units().size();
+      }
+    }
     worker.sample(
-        SuperEntity.of(center, entities, probes::contains),
+        new SuperEntity(
+            center,
+            entities,
+            start,
+            expands,
+            expands ? SuperEntityWorker.ALL_KEYS : probes::contains),
         context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES
-            ? sampler -> followEdges(sampler, members, entities, hosted)
+            ? sampler -> followEdges(sampler, members, firstUnits, hosted)
             : Sampler::anneal);
   }
 
   private static void followEdges(
-      Sampler sampler,
-      List<SuperEntityMember> members,
-      List<StoredEntity> entities,
-      boolean hosted) {
+      Sampler sampler, List<SuperEntityMember> members, int[] firstUnits, boolean hosted) {
     if (members.size() == 1) {
       return;
     }
-    int first = 0;
     for (int i = 0; i < members.size(); i++) {
-      int unitCount = entities.get(i).units().size();
+      int first = firstUnits[i];
+      int unitCount = firstUnits[i + 1] - first;
       boolean followed =
           hosted && i > 0 && sampler.tryEdgeMoves(first, 0, members.get(i).keys()[0]);
       // A lone mention that has joined its center has just been scored there.
-      boolean settled = members.get(i).stays() || (followed && unitCount == 1);
+      boolean settled =
+          members.get(i).stays() || members.get(i).expands() || (followed && unitCount == 1);
       for (int unit = first; unit < first + unitCount && !settled; unit++) {
         sampler.enqueue(unit);
       }
-      first += unitCount;
     }
   }
 }

@@ -97,11 +97,20 @@ public final class Search {
         && hasRoundsLeft();
   }
 
+  /** Only in the rounds that run anyway, so that expansions cannot keep the rounds going. */
+  boolean mayExpandInRound() {
+    return context.round() <= limits.rule().minRounds() && mayExpand();
+  }
+
+  void takeMarks() {
+    current().add(CounterNames.EXPANDED_AT_ONCE, marked());
+  }
+
   /** Its sampling takes up the marks and the probes that the search has left so far. */
   void beginExpansion() {
     beginRound();
     hadProbesLeft = total(CounterNames.POSTPONED) + total(CounterNames.UNSETTLED) > 0;
-    current().add(CounterNames.EXPANDED_AT_ONCE, marked());
+    takeMarks();
     for (Counters earlier : rounds) {
       earlier.add(CounterNames.UNSETTLED, -earlier.get(CounterNames.UNSETTLED));
       earlier.add(CounterNames.POSTPONED, -earlier.get(CounterNames.POSTPONED));
