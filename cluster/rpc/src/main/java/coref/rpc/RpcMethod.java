@@ -49,13 +49,16 @@ public enum RpcMethod {
   REPLICA(70),
   /** To a worker: who takes part in an attempt. */
   VIEW(30),
-  /** To a worker: run a stage, or send its mail again. */
+  /** To a worker: run a stage. */
   RUN(31),
+  /** To a worker: send a past stage's mail to the shards that are behind. */
+  RESEND(46),
   /** To a worker: drop an attempt. */
   END(32),
-  /** These three go to the first worker of a row, which passes them on. */
+  /** These four go to the first worker of a row, which passes them on. */
   ROW_VIEW(33),
   ROW_RUN(34),
+  ROW_RESEND(47),
   ROW_END(35),
   /** Packets for the worker's own shards. */
   MAIL(36),

@@ -24,8 +24,6 @@ import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
-import coref.workers.protocol.RunOrder;
-import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
 import java.time.Duration;
@@ -33,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,9 +78,6 @@ final class ResidentAttempt implements EpochWorkers {
   /** It is longer than {@link #past} by the stage under way, or by a predecessor's stages. */
   private StageHistory history;
 
-  /** As of the last view: by shard, the last stage for which it had its mail, unless 0. */
-  private Map<Integer, Integer> reached = Map.of();
-
   /** The stage that the shards furthest behind have come to. */
   private int replayed;
 
@@ -94,6 +88,7 @@ final class ResidentAttempt implements EpochWorkers {
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
+  private StageOrders orders;
   private boolean viewChanged = true;
 
   /**
@@ -306,7 +301,7 @@ final class ResidentAttempt implements EpochWorkers {
   /** Brings all shards up to the present stage. */
   private Outcome catchUp() {
     long began = scheduler.nanoTime();
-    int first = reached.size() < view.shards() ? 0 : Collections.min(reached.values());
+    int first = orders.firstStage();
     for (int number = first; number < past.size(); number++) {
       PastStage stage = past.get(number);
       Outcome outcome = order(number, stage.code, allNodes(), 0);
@@ -316,21 +311,12 @@ final class ResidentAttempt implements EpochWorkers {
       requireSameDigest(number, stage.report.name(), outcome);
     }
     if (first < past.size()) {
-      BitSet behind = new BitSet();
-      behind.set(0, view.shards());
-      behind.andNot(shardsPast(first));
+      BitSet behind = orders.shardsBehind(first);
       long millis = scheduler.since(began).toMillis();
       LOG.info("Shards {} caught up on {} stages in {} ms", behind, past.size() - first, millis);
     }
     viewChanged = false;
     return new Outcome();
-  }
-
-  /** Those that have this stage's mail already. */
-  private BitSet shardsPast(int stage) {
-    BitSet ahead = new BitSet();
-    reached.forEach((shard, last) -> ahead.set(shard, last > stage));
-    return ahead;
   }
 
   private Outcome announce() {
@@ -352,21 +338,22 @@ final class ResidentAttempt implements EpochWorkers {
             sharding().keyParts(),
             settings);
     byte[] encoded = new AttemptState(view, input, history, mailedStage).toBytes();
-    ByteWriter[] orders = new ByteWriter[view.rows()];
-    Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));
+    ByteWriter[] byRow = new ByteWriter[view.rows()];
+    Arrays.setAll(byRow, row -> new ByteWriter().string(registry.version).bytes(encoded));
     for (int shard : runners.moved.stream().toArray()) {
       ByteWriter stack = new ByteWriter();
       Segment.write(base.segments().get(shard), stack);
-      orders[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
+      byRow[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
     }
-    Outcome outcome =
-        ask(
-            IntStream.range(0, view.rows()),
-            row -> call(row, RpcMethod.ROW_VIEW, orders[row].toBytes()));
+    OutcomeCollector all = new OutcomeCollector();
+    for (int row = 0; row < view.rows(); row++) {
+      all.expect(registry.callLeader(view, row, RpcMethod.ROW_VIEW, byRow[row].toBytes()));
+    }
+    Outcome outcome = await(all.close());
     if (!outcome.failed()) {
       runners.moved.clear();
       mailedStage = 0;
-      reached = outcome.reached;
+      orders = new StageOrders(registry, view, outcome.reached);
     }
     return outcome;
   }
@@ -390,36 +377,10 @@ final class ResidentAttempt implements EpochWorkers {
 
   private Outcome order(int stage, EncodedStage code, BitSet busy, long patienceMillis) {
     replayed = stage;
-    Duration silence = registry.drops.maxSilence();
-    ByteWriter run = new RunOrder(stage, history, shardsPast(stage), code).writeTo(view.message(0));
-    byte[] order =
-        view.message(0)
-            .bytes(busy.toByteArray())
-            .varint(patienceMillis)
-            .varint(silence.toMillis())
-            .varint(stage)
-            .bytes(run)
-            .toBytes();
-    SilenceWatch watch = new SilenceWatch(scheduler, registry.transport, silence);
-    return ask(
-        busy.stream().map(view::rowOf).distinct(),
-        row ->
-            watch.watch(
-                view, Failure.DISTRIBUTOR, view.leader(row), call(row, RpcMethod.ROW_RUN, order)));
+    return await(orders.run(stage, history, code, busy, patienceMillis));
   }
 
-  private CompletableFuture<Outcome> call(int row, RpcMethod method, byte[] order) {
-    int leader = view.leader(row);
-    return Outcome.ofCall(
-        Failure.DISTRIBUTOR,
-        leader,
-        registry.transport.call(view.nodes.get(leader), method, order));
-  }
-
-  private Outcome ask(IntStream rows, IntFunction<CompletableFuture<Outcome>> call) {
-    OutcomeCollector all = new OutcomeCollector();
-    rows.forEach(row -> all.expect(call.apply(row)));
-    CompletableFuture<Outcome> answer = all.close();
+  private Outcome await(CompletableFuture<Outcome> answer) {
     while (true) {
       CompletableFuture<Outcome> woken = answer.copy();
       scheduler.schedule(REVIEW_INTERVAL, () -> woken.complete(null));

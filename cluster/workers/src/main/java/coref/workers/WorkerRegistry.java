@@ -6,8 +6,11 @@ import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
+import coref.workers.protocol.Failure;
 import coref.workers.protocol.Heartbeat;
+import coref.workers.protocol.Outcome;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.View;
 import coref.workers.protocol.WorkerBudget;
 import coref.workers.stragglers.NodeSpeeds;
 import java.time.Duration;
@@ -217,6 +220,13 @@ final class WorkerRegistry {
               .thenAccept(reply -> record(node, worker, reply));
     }
     return worker.lastHeartbeat;
+  }
+
+  /** Never completes exceptionally. */
+  CompletableFuture<Outcome> callLeader(View view, int row, RpcMethod method, byte[] order) {
+    int leader = view.leader(row);
+    return Outcome.ofCall(
+        Failure.DISTRIBUTOR, leader, transport.call(view.nodes.get(leader), method, order));
   }
 
   CompletableFuture<Void> probeAll(Collection<PeerAddress> nodes) {

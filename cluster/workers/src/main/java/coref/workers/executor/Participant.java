@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import com.google.common.base.Suppliers;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.AttemptState;
@@ -16,14 +15,13 @@ import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.RunOrder;
-import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,8 +45,13 @@ final class Participant {
   private final Scheduler loop;
   private final Machine machine;
   private final Borrower.ShardOpener opener;
-  private final Relay relay;
   private final RowMail rowMail;
+  private final RowLeader rowLeader;
+
+  /** By stage, since a replay sends the mail of several at once. */
+  private final Map<Integer, Relay> relays = new HashMap<>();
+
+  private final Set<Outbox> resends = ConcurrentHashMap.newKeySet();
   private volatile boolean superseded;
   private volatile long renewedAt;
   private AttemptState state;
@@ -79,8 +82,8 @@ final class Participant {
     this.shards = shards;
     this.loop = loop;
     this.machine = machine;
-    relay = new Relay(peers);
     rowMail = new RowMail(peers);
+    rowLeader = new RowLeader(peers, loop, rowMail);
     renewedAt = loop.nanoTime();
   }
 
@@ -125,7 +128,9 @@ final class Participant {
    */
   CompletableFuture<Outcome> answer(RpcMethod method, ByteReader in, byte[] payload) {
     return switch (method) {
-      case ROW_RUN -> runRow(in);
+      case ROW_RUN -> rowLeader.passOn(RpcMethod.RUN, in);
+      case ROW_RESEND -> rowLeader.passOn(RpcMethod.RESEND, in);
+      case RESEND -> resend(RunOrder.read(in));
       case RUN -> receiveAndRun(RunOrder.read(in), in);
       case MAIL, RELAY, ROW_MAIL -> receive(method, in, payload);
       case FORECAST -> {
@@ -140,7 +145,10 @@ final class Participant {
               : lend(lender, transfers, Lender.Request.read(in));
       case LOAN -> transfers.receive(in, payload, borrower::onArrival);
       case RETURN -> transfers.receive(in, payload, lender::takeBack);
-      case FLUSH -> relay.flush();
+      case FLUSH -> {
+        Relay relay = relays.remove(in.count());
+        yield relay == null ? completedFuture(new Outcome()) : relay.flush();
+      }
       case PROGRESS -> {
         Outcome soFar = new Outcome();
         soFar.lastNodeCpuNanos = cpuSoFar();
@@ -165,40 +173,23 @@ final class Participant {
     return own + (lender == null ? 0 : Math.min(lender.lentCpuNanos(), MAX_LENT_PER_OWN * own));
   }
 
-  /** Has the row's nodes run a stage, and then its relays pass their mail on. */
-  private CompletableFuture<Outcome> runRow(ByteReader in) {
-    BitSet busy = BitSet.valueOf(in.bytes());
-    StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
-    SilenceWatch silence =
-        new SilenceWatch(loop, peers.transport(), Duration.ofMillis(in.varint()));
-    int stage = in.count();
-    byte[] order = in.bytes();
-    Map<Integer, byte[]> mail = rowMail.take(stage - 1);
-    OutcomeCollector ran = new OutcomeCollector();
-    for (int node : peers.ownRow().filter(busy::get).toArray()) {
-      byte[] own = mail.containsKey(node) ? withMail(order, mail.get(node)) : order;
-      CompletableFuture<Outcome> run = peers.call(node, RpcMethod.RUN, own);
-      ran.expect(stragglers.watch(node, silence.watch(peers.view(), peers.self(), node, run)));
-    }
-    return ran.close()
-        .applyToEither(stragglers.verdict(), first -> first)
-        .thenComposeAsync(
-            row -> row.failed() ? completedFuture(row) : passMailOn(stage, row), loop);
-  }
-
-  private static byte[] withMail(byte[] order, byte[] mail) {
-    return new ByteWriter().raw(order, 0, order.length).bytes(mail).toBytes();
-  }
-
-  private CompletableFuture<Outcome> passMailOn(int stage, Outcome row) {
-    byte[] order = peers.view().message(0).toBytes();
+  /** Answers for the shards that are past the stage. It may overlap with any other order. */
+  private CompletableFuture<Outcome> resend(RunOrder order) {
+    Outbox out = new Outbox(peers, order, delivery(order.number()), machine.mailThread());
+    resends.add(out);
+    Supplier<Outcome> fromMemory =
+        () -> {
+          Outcome sum = new Outcome();
+          shards.values().stream()
+              .filter(shard -> !superseded && !order.isFor(shard.index))
+              .forEach(shard -> sum.add(shard.resend(order, mail -> out.send(shard.index, mail))));
+          out.close();
+          return sum;
+        };
     OutcomeCollector all = new OutcomeCollector();
-    row.relays.stream().forEach(node -> all.expect(peers.call(node, RpcMethod.FLUSH, order)));
-    row.relays.clear();
-    row.relays.set(peers.self(), !row.lightMail.isEmpty());
-    all.expect(rowMail.passOn(stage, row.lightMail.stream().map(Mail::open).toList()));
-    row.lightMail.clear();
-    return all.close().thenApply(flushed -> flushed.failed() ? flushed : row);
+    all.expect(out.delivered().whenComplete((sent, never) -> resends.remove(out)));
+    all.expect(supplyAsync(fromMemory, machine.mailThread()).exceptionally(this::failed));
+    return all.close();
   }
 
   /**
@@ -225,7 +216,9 @@ final class Participant {
     boolean needsMail = order.stage().needsMail();
     boolean waits = order.stage().isLight() || order.stage().waitsForStorage();
     List<ResidentShard> busy =
-        shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
+        shards.values().stream()
+            .filter(shard -> order.isFor(shard.index) && (!needsMail || shard.mayHaveMail(number)))
+            .toList();
     long began = loop.nanoTime();
     StageLog log = new StageLog(loop);
     Supplier<Stage> stage = Suppliers.memoize(order.stage()::decode);
@@ -382,7 +375,7 @@ final class Participant {
       return CompletableFuture.failedFuture(new IOException("mail has the wrong checksum"));
     }
     if (method == RpcMethod.RELAY) {
-      return relay.add(stage, in);
+      return relays.computeIfAbsent(stage, any -> new Relay(peers, stage)).add(in);
     }
     return method == RpcMethod.MAIL ? deliver(stage, in) : rowMail.passOn(stage, List.of(in));
   }
@@ -409,6 +402,7 @@ final class Participant {
     if (outbox != null) {
       outbox.abandon(ended());
     }
+    resends.forEach(out -> out.abandon(ended()));
     return new TreeMap<>(shards);
   }
 

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects a row's mail for the nodes of one column. Each of those is sent one batch at a time,
+ * Collects a row's mail of one stage for the nodes of one column. Each of those is sent one batch at a time,
  * since the mail of all rows may be for the same node. Used on the event loop only.
  */
 final class Relay {
@@ -23,17 +23,17 @@ final class Relay {
   private final Peers peers;
   private final Batches batches;
   private final Map<Integer, CompletableFuture<Outcome>> lastSent = new HashMap<>();
-  private int stage;
+  private final int stage;
 
-  Relay(Peers peers) {
+  Relay(Peers peers, int stage) {
+    this.stage = stage;
     this.view = peers.view();
     this.peers = peers;
     batches = new Batches(peers, view::runner);
   }
 
   /** Completes once the batches that it has filled have arrived, which holds the sender back. */
-  CompletableFuture<Outcome> add(int stage, ByteReader parcels) {
-    this.stage = stage;
+  CompletableFuture<Outcome> add(ByteReader parcels) {
     OutcomeCollector passedOn = new OutcomeCollector();
     Mail.forEachParcel(
         parcels, parcel -> batches.add(parcel, (full, node) -> passedOn.expect(send(node, full))));

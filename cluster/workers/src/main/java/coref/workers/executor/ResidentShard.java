@@ -186,6 +186,14 @@ final class ResidentShard {
       if (result == null) {
         throw failure != null ? failure : new CancellationException("the task was abandoned");
       }
+      return resend(order, sender);
+    }
+  }
+
+  /** The same for a stage that it is past. It has no result if it had nothing to do then. */
+  Outcome resend(RunOrder order, Consumer<Iterator<Parcel>> sender) {
+    synchronized (results) {
+      Done result = done.getOrDefault(order.number(), new Done(new Outcome(), 0, 0, 0));
       int[] parcels =
           IntStream.range(result.firstParcel, result.endParcel)
               .filter(place -> IntStream.of(recipientsOfParcels.get(place)).anyMatch(order::isFor))
