@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.coordination.placement.ShardPlacement;
 import coref.dataflow.Packet;
+import coref.dataflow.codec.ByteReader;
 import coref.replication.replicas.ReplicaPlan;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
@@ -17,7 +18,9 @@ import coref.workers.executor.Machine;
 import coref.workers.executor.Worker;
 import coref.workers.protocol.CheckedTransport;
 import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.View;
 import coref.workers.protocol.WorkerBudget;
 import coref.workers.protocol.WorkerExit;
 import java.io.File;
@@ -53,6 +56,9 @@ final class SimulatedCluster {
   /** Is called before each task. */
   BiConsumer<Node, ShardTask> beforeTask = (node, task) -> {};
 
+  /** Is called when a node is ordered to run a stage. */
+  BiConsumer<Node, RunOrder> beforeOrder = (node, order) -> {};
+
   /** Where tasks find storage; or null for stages that need none. */
   TaskEnvironment environment;
 
@@ -83,14 +89,18 @@ final class SimulatedCluster {
     int count = nodes.size();
     List<ShardPlacement.Replicas> copies = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
-      int second = (shard + 1 + shard / count % Math.max(1, count - 1)) % count;
-      List<String> holders = List.of(nodes.get(shard % count).name, nodes.get(second).name);
+      List<String> holders =
+          List.of(nodes.get(shard % count).name, nodes.get(secondHolder(shard, count)).name);
       copies.add(new ShardPlacement.Replicas(holders, holders));
     }
     ShardPlacement placement = new ShardPlacement(copies);
     engine.setPlacement(() -> placement);
     engine.setReplicaPlan(() -> plan);
     return engine;
+  }
+
+  static int secondHolder(int shard, int nodes) {
+    return (shard + 1 + shard / nodes % Math.max(1, nodes - 1)) % nodes;
   }
 
   /** Ends the test's call into a distributor that has died. No distributor catches an error. */
@@ -134,6 +144,9 @@ final class SimulatedCluster {
     /** By what factor other processes keep its tasks from the CPU. */
     int slowness = 1;
 
+    /** So many of its next tasks take no time, as if they were answered from memory. */
+    int repeatedTasks;
+
     /** Its calls to other workers fail at once, as behind a firewall. Their calls to it do not. */
     Predicate<PeerAddress> reaches = peer -> true;
 
@@ -175,11 +188,28 @@ final class SimulatedCluster {
       }
       spilled().forEach(File::delete);
       process = network.new Process(name);
-      core = process.thread(() -> taskNanos * slowness);
+      core = process.thread(() -> repeatedTasks-- > 0 ? 0 : taskNanos * slowness);
       mailThread = process.thread(() -> network.random.nextInt(200_000));
       worker =
           new Worker(address, version, process, new CheckedTransport(this::call, process), this);
-      process.listen(address, worker);
+      process.listen(address, this::answer);
+    }
+
+    private CompletableFuture<byte[]> answer(RpcMethod method, byte[] payload) {
+      if (method == RpcMethod.RUN || method == RpcMethod.ROW_RUN) {
+        ByteReader in = new ByteReader(payload);
+        if (method == RpcMethod.ROW_RUN) { // A leader's order to itself does not pass here.
+          View.Id.read(in);
+          in.skipBytes();
+          in.varint();
+          in.varint();
+          in.count();
+          in = new ByteReader(in.bytes());
+        }
+        View.Id.read(in);
+        beforeOrder.accept(this, RunOrder.read(in));
+      }
+      return worker.answer(method, payload);
     }
 
     private CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload) {
