@@ -37,16 +37,29 @@ public final class TableLoad implements AutoCloseable {
 
   /**
    * Makes this load a replacement of the source. Once this returns, the service refuses the
-   * requests of earlier ones, so call it before listing what the source has.
+   * requests of earlier ones, so call it before reading what the source has.
    *
    * @param id what the parts of one replacement have in common, or null if this is the only one
    */
   public void beginReplacing(String source, String id) throws IOException, InterruptedException {
-    replacement =
-        List.of(
-            "replaces=" + CorefClient.encode(source),
-            "replacement=" + (id == null ? number() : id));
+    replacement = claim(source, id);
     var unused = client.ingest(new byte[0], parameters(LineKind.MENTIONS));
+  }
+
+  /**
+   * As {@link #beginReplacing}. Returns the ticket before which to list the source: whatever others
+   * send from now on comes after it.
+   */
+  public long beginListing(String source, String id) throws IOException, InterruptedException {
+    replacement = claim(source, id);
+    return CorefClient.confirm(
+            client.post("/v1/loads?" + queryOfWithdrawals(), new byte[0]), "load")
+        .asLong();
+  }
+
+  private List<String> claim(String source, String id) throws IOException, InterruptedException {
+    return List.of(
+        "replaces=" + CorefClient.encode(source), "replacement=" + (id == null ? number() : id));
   }
 
   /** What a request of its withdrawals has in its query. */

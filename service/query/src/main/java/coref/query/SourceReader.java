@@ -86,8 +86,8 @@ public record SourceReader(ShardClient client) {
   }
 
   /** The start of the slice's ids of one source, as the lines that would withdraw them. */
-  public CompletableFuture<LineChunk> idsOf(String source, HandleRange slice) {
+  public CompletableFuture<LineChunk> idsOf(String source, long before, HandleRange slice) {
     long shardEnd = client.sharding().lastKey(client.sharding().shardOf(slice.first()));
-    return client.query(new SourceQueries.Ids(slice, shardEnd, source));
+    return client.query(new SourceQueries.Ids(slice, shardEnd, source, before));
   }
 }

@@ -64,11 +64,9 @@ public final class SourceCommand {
     PrintWriter out = spec.commandLine().getOut();
     try (TableLoad load = TableLoad.begin(client, /* sharedIds= */ false);
         ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
-      if (confirmed) {
-        load.beginReplacing(name, null);
-      }
+      long before = confirmed ? load.beginListing(name, null) : 0;
       progress.setActivity("listing what the source has");
-      try (SourceSelection all = selectAll(name, client, failures)) {
+      try (SourceSelection all = selectAll(name, before, client, failures)) {
         if (all.size() == 0) {
           throw new BadInputException(
               "No mention is of the source \"%s\"; see `coref source list`.".formatted(name));
@@ -89,10 +87,10 @@ public final class SourceCommand {
   }
 
   private static SourceSelection selectAll(
-      String name, CorefClient client, EpochFailureMonitor failures)
+      String name, long before, CorefClient client, EpochFailureMonitor failures)
       throws IOException, InterruptedException {
     try (HeldSnapshot snapshot = HeldSnapshot.ofAllAcknowledged(client, failures)) {
-      return SourceSelection.of(name, id -> true, client, snapshot);
+      return SourceSelection.of(name, before, id -> true, client, snapshot);
     }
   }
 }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import picocli.CommandLine;
@@ -142,9 +141,9 @@ final class FileIngest {
     String id = part == null ? null : part.beginReplacement();
     if (!replaces()) {
       progress.setActivity("waiting for part %d to check the files".formatted(part.firstShare()));
-      OptionalLong planned = part.awaitPlan();
+      Optional<SourceReplacement.Plan> planned = part.awaitPlan();
       if (planned.isPresent()) {
-        options.replacement.join(load, id, client, planned.getAsLong());
+        options.replacement.join(load, id, client, planned.get());
         return;
       }
       files.addAll(part.takeFirstShare());
@@ -224,9 +223,9 @@ final class FileIngest {
       }
     }
     progress.setActivity("listing what the source has");
-    long epoch = options.replacement.plan(client);
+    SourceReplacement.Plan plan = options.replacement.plan(client);
     if (part != null) {
-      part.notePlan(OptionalLong.of(epoch));
+      part.notePlan(Optional.of(plan));
     }
   }
 
@@ -331,7 +330,7 @@ final class FileIngest {
       }
     } catch (BadInputException e) {
       if (part != null && replaces()) {
-        part.notePlan(OptionalLong.empty());
+        part.notePlan(Optional.empty());
       }
       throw new BadInputException(
           e.getMessage()

@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
+import coref.cli.ingest.SourceReplacement.Plan;
 import coref.cli.options.OptionChecks;
 import coref.client.CorefClient;
 import coref.common.BadInputException;
@@ -18,7 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -106,10 +107,10 @@ final class InputPart implements AutoCloseable {
   }
 
   /**
-   * The epoch by which the sender of the first share has planned the replacement. Empty if there is
-   * none, and this client has to {@linkplain #takeFirstShare take that share}.
+   * How the sender of the first share has planned the replacement. Empty if there is none, and this
+   * client has to {@linkplain #takeFirstShare take that share}.
    */
-  OptionalLong awaitPlan() throws IOException, InterruptedException {
+  Optional<Plan> awaitPlan() throws IOException, InterruptedException {
     return listings.awaitPlan(firstShare, idOfAllRows());
   }
 
@@ -117,10 +118,10 @@ final class InputPart implements AutoCloseable {
     return otherShares.removeAll(firstShare);
   }
 
-  /** Tells the other parts the epoch of this client's plan, or that it has refused the files. */
-  void notePlan(OptionalLong epoch) throws IOException, InterruptedException {
+  /** Tells the other parts this client's plan, or that it has refused the files. */
+  void notePlan(Optional<Plan> plan) throws IOException, InterruptedException {
     if (listings != null) {
-      listings.notePlan(idOfAllRows(), epoch);
+      listings.notePlan(idOfAllRows(), plan);
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import coref.cli.ingest.SourceReplacement.Plan;
 import coref.client.CorefClient;
 import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
@@ -23,7 +24,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -252,8 +252,8 @@ final class PartListings implements AutoCloseable {
   }
 
   /** See {@link InputPart#notePlan}. */
-  void notePlan(String replacement, OptionalLong epoch) throws IOException, InterruptedException {
-    String verdict = epoch.isPresent() ? Long.toString(epoch.getAsLong()) : REFUSED;
+  void notePlan(String replacement, Optional<Plan> plan) throws IOException, InterruptedException {
+    String verdict = plan.map(Plan::toNote).orElse(REFUSED);
     var unused = client.note(KIND, keyOfPlan(replacement, run()), verdict, /* replaces= */ true);
   }
 
@@ -262,14 +262,14 @@ final class PartListings implements AutoCloseable {
   }
 
   /** See {@link InputPart#awaitPlan}. A refusal from before this run says nothing about it. */
-  OptionalLong awaitPlan(int first, String replacement) throws IOException, InterruptedException {
+  Optional<Plan> awaitPlan(int first, String replacement) throws IOException, InterruptedException {
     while (true) {
       Map<String, String> notes = client.notes(KIND);
       read(notes);
       for (String run : senders.get(first)) {
         String verdict = notes.getOrDefault(keyOfPlan(replacement, run), REFUSED);
         if (!verdict.equals(REFUSED) && heartbeats.isTrusted(run)) {
-          return OptionalLong.of(Long.parseLong(verdict));
+          return Optional.of(Plan.parse(verdict));
         }
       }
       if (Sets.difference(notes.keySet(), keysAtStart).stream()
@@ -278,10 +278,10 @@ final class PartListings implements AutoCloseable {
             "The part that checks all files for --replace has refused them, and says why. Nothing was stored.");
       }
       if (senders.get(first).stream().anyMatch(heartbeats::hasSentAll)) {
-        return OptionalLong.empty(); // It has planned for other files.
+        return Optional.empty(); // It has planned for other files.
       }
       if (!senders.containsKey(first) && hasWaitedForOthers() && claim(first)) {
-        return OptionalLong.empty();
+        return Optional.empty();
       }
       pause();
     }

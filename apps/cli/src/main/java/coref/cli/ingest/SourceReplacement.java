@@ -22,6 +22,19 @@ import java.io.IOException;
  * journal/replacing-a-source.md.
  */
 final class SourceReplacement implements InputObserver, Closeable {
+  /** What a replacement judges by: the mentions of an epoch that came before a ticket. */
+  record Plan(long epoch, long before) {
+    static Plan parse(String note) {
+      int dot = note.indexOf('.');
+      return new Plan(
+          Long.parseLong(note.substring(0, dot)), Long.parseLong(note.substring(dot + 1)));
+    }
+
+    String toNote() {
+      return epoch + "." + before;
+    }
+  }
+
   private final String source;
   private final boolean mayWithdrawMost;
 
@@ -31,6 +44,7 @@ final class SourceReplacement implements InputObserver, Closeable {
   private final ParallelTasks beginning = new ParallelTasks(1);
 
   private long plannedByOther;
+  private volatile long before;
 
   /** Null until it is fixed. */
   private volatile HeldSnapshot snapshot;
@@ -45,7 +59,7 @@ final class SourceReplacement implements InputObserver, Closeable {
 
   /**
    * Fences out earlier replacements, and then takes a snapshot with all that they and others have
-   * stored. That is done while the files are read, so what is added meanwhile is not in it.
+   * stored. The snapshot may hold what others have added since, which the listing leaves out.
    *
    * @param id what the parts have in common, or null if this is the only one
    */
@@ -53,18 +67,19 @@ final class SourceReplacement implements InputObserver, Closeable {
       throws IOException, InterruptedException {
     beginning.start(
         () -> {
-          load.beginReplacing(source, id);
+          before = load.beginListing(source, id);
           snapshot = HeldSnapshot.ofAllAcknowledged(client, failures);
         });
   }
 
   /** Takes the snapshot by which another part has planned, in case that one dies. */
-  void join(TableLoad load, String id, CorefClient client, long epoch)
+  void join(TableLoad load, String id, CorefClient client, Plan plan)
       throws IOException, InterruptedException {
     load.beginReplacing(source, id);
-    plannedByOther = epoch;
+    plannedByOther = plan.epoch;
+    before = plan.before;
     try {
-      snapshot = new HeldSnapshot(client, Long.toString(epoch));
+      snapshot = new HeldSnapshot(client, Long.toString(plannedByOther));
     } catch (IOException retired) {
       // That part may have finished long ago. If this one has to plan, it asks again.
     }
@@ -86,21 +101,20 @@ final class SourceReplacement implements InputObserver, Closeable {
     return lacking != null;
   }
 
-  /** Returns the epoch by which it has judged. */
-  long plan(CorefClient client) throws IOException, InterruptedException {
+  Plan plan(CorefClient client) throws IOException, InterruptedException {
     beginning.awaitAll();
     if (snapshot == null) {
       snapshot = new HeldSnapshot(client, Long.toString(plannedByOther));
     }
     LongBigArrays.radixSort(kept.elements(), 0, kept.size64());
-    lacking = SourceSelection.of(source, id -> !isKept(id), client, snapshot);
+    lacking = SourceSelection.of(source, before, id -> !isKept(id), client, snapshot);
     snapshot.close();
     if (2 * lacking.size() > lacking.ofSource() && !mayWithdrawMost) {
       throw new BadInputException(
           "--replace would withdraw %d of the %d mentions of %s. Check that the files are whole and have the same ids as before, or pass --yes"
               .formatted(lacking.size(), lacking.ofSource(), source));
     }
-    return snapshot.epoch();
+    return new Plan(snapshot.epoch(), before);
   }
 
   /** Which parties a numbered filing keeps is for its revisions to say. */

@@ -38,18 +38,28 @@ public final class SourceSelection implements Closeable {
   /**
    * Chooses among the mentions of the snapshot.
    *
+   * @param before a ticket, or 0. Mentions that came after it are left out
    * @param isSelected is given each id, by several threads
    */
   public static SourceSelection of(
-      String source, Predicate<String> isSelected, CorefClient client, HeldSnapshot snapshot)
+      String source,
+      long before,
+      Predicate<String> isSelected,
+      CorefClient client,
+      HeldSnapshot snapshot)
       throws IOException, InterruptedException {
     SourceSelection selection = new SourceSelection(client);
     try (ParallelTasks streams = new ParallelTasks(streamsFor(snapshot))) {
       int parts = snapshot.streamsPerSlice(1);
       for (int part : acrossShards(parts)) {
         String path =
-            "/v1/snapshots/%d/ids?source=%s&part=%d&parts=%d"
-                .formatted(snapshot.epoch(), CorefClient.encode(source), part, parts);
+            "/v1/snapshots/%d/ids?source=%s%s&part=%d&parts=%d"
+                .formatted(
+                    snapshot.epoch(),
+                    CorefClient.encode(source),
+                    before == 0 ? "" : "&before=" + before,
+                    part,
+                    parts);
         streams.start(() -> selection.read(path, isSelected));
       }
       streams.awaitAll();

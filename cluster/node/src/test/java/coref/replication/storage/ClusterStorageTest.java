@@ -116,6 +116,36 @@ class ClusterStorageTest extends StorageContract {
     fixture.close();
   }
 
+  @Test
+  void aBodyNotesTheHighestMarkFromBeforeItsAppend() throws Exception {
+    IngestLog log = fixture.storage(0).log();
+    Cut before = log.cut(Cut.EMPTY);
+    try (EventLoop loop = new EventLoop();
+        IngestLog.Appender gateway =
+            fixture
+                .storage(1)
+                .streamAppender(new PositionForwarder(Optional::empty, null, Scheduler.of(loop)));
+        IngestLog.Appender salvage = log.appender()) {
+      gateway.append(batch("before")).get();
+      log.mark(7);
+      gateway.append(batch("after")).get();
+      log.mark(5);
+      gateway.append(batch("later")).get();
+      gateway.append(LogEntry.of(List.of(Mention.tombstone("erased"))).get(0)).get();
+      salvage.append(batch("copied")).get();
+    }
+    List<String> noted = new ArrayList<>();
+    for (var stream : log.cut(before).streams().entrySet()) {
+      log.read(
+          stream.getKey(),
+          before.of(stream.getKey()).entries(),
+          stream.getValue().entries(),
+          entry -> entry.forEach(it -> noted.add(it.id() + " " + it.afterTicket()), event -> {}));
+    }
+    assertThat(noted)
+        .containsExactlyInAnyOrder("before 0", "after 7", "later 7", "erased 0", "copied 0");
+  }
+
   /** As for a gateway that was paused during the one epoch whose cut had all of the stream. */
   @Test
   void aTrimmedStreamLeavesTheBacklogThoughTheFeedNeverPauses() throws Exception {

@@ -17,12 +17,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * How far each stream of the ingest log reaches: a znode for each, beside its ledger.
@@ -54,6 +56,9 @@ public final class StreamPositions {
   }
 
   static final String ROOT = "/coref/log";
+
+  /** Holds the ticket that has last marked the log. It is absent until one has. */
+  private static final String MARK = "/coref/log-mark";
 
   private static final int BATCH_SIZE = 256;
   private static final byte[] EMPTY = new byte[0];
@@ -129,6 +134,34 @@ public final class StreamPositions {
             .thenAccept(found -> found.ifPresentOrElse(stream -> {}, action));
   }
 
+  /** Raises the log's mark. A stream that is created from now on reads at least this ticket. */
+  public void raiseMark(long ticket) throws IOException {
+    byte[] bytes = new ByteWriter().varint(ticket).toBytes();
+    ZooKeeperClients.callRepeatable(
+        () -> {
+          while (true) {
+            try {
+              if (zooKeeper.exists(MARK, false) == null) {
+                zooKeeper.create(MARK, bytes, OPEN_ACL_UNSAFE, PERSISTENT);
+              }
+              Stat stat = new Stat();
+              if (new ByteReader(zooKeeper.getData(MARK, false, stat)).varint() < ticket) {
+                zooKeeper.setData(MARK, bytes, stat.getVersion());
+              }
+              return null;
+            } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException e) {
+              // Another was quicker.
+            }
+          }
+        });
+  }
+
+  /** The log's mark, or 0. After {@link #create} it is at least as new as that stream. */
+  public CompletableFuture<Long> mark() {
+    return read(MARK, (bytes, stat) -> new ByteReader(bytes).varint())
+        .thenApply(found -> found.orElse(0L));
+  }
+
   /** The stream as it will stay, unless it is gone. */
   public Optional<StreamState> seal(long id) throws IOException {
     while (true) {
@@ -186,14 +219,18 @@ public final class StreamPositions {
   }
 
   public CompletableFuture<Optional<StreamState>> read(long id) {
-    CompletableFuture<Optional<StreamState>> result = new CompletableFuture<>();
+    return read(path(id), (bytes, stat) -> StreamState.fromBytes(id, bytes, stat.getVersion()));
+  }
+
+  private <T> CompletableFuture<Optional<T>> read(
+      String znode, BiFunction<byte[], Stat, T> parser) {
+    CompletableFuture<Optional<T>> result = new CompletableFuture<>();
     zooKeeper.getData(
-        path(id),
+        znode,
         false,
         (code, path, context, bytes, stat) -> {
           switch (Code.get(code)) {
-            case OK ->
-                result.complete(Optional.of(StreamState.fromBytes(id, bytes, stat.getVersion())));
+            case OK -> result.complete(Optional.of(parser.apply(bytes, stat)));
             case NONODE -> result.complete(Optional.empty());
             default -> result.completeExceptionally(KeeperException.create(Code.get(code), path));
           }

@@ -60,6 +60,7 @@ final class LedgerAppender implements StreamAppender {
 
   private final LazyLedgerClient ledgers;
   private final Function<PositionUpdate, CompletableFuture<Boolean>> positionWriter;
+  private final boolean notesMark;
   private final BlockingQueue<PendingAppend> waiting = new LinkedBlockingQueue<>();
 
   private final UnpublishedAppends acknowledged = new UnpublishedAppends();
@@ -70,12 +71,18 @@ final class LedgerAppender implements StreamAppender {
   private WriteAdvHandle ledger;
   private StreamState stream;
 
+  /** The log's mark when the stream was begun. */
+  private long mark;
+
   /**
    * @param positionWriter is offered each position first, and says whether it has made it durable
+   * @param notesMark whether bodies get the log's mark. Not so for those that are only copied
    */
   LedgerAppender(
       LazyLedgerClient ledgers,
-      Function<PositionUpdate, CompletableFuture<Boolean>> positionWriter) {
+      Function<PositionUpdate, CompletableFuture<Boolean>> positionWriter,
+      boolean notesMark) {
+    this.notesMark = notesMark;
     this.positionWriter = positionWriter;
     this.ledgers = ledgers;
     thread.setDaemon(true);
@@ -175,7 +182,7 @@ final class LedgerAppender implements StreamAppender {
     long mentions = stream.position().mentions();
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (PendingAppend append : group) {
-      writes.add(ledger.writeAsync(entries++, LedgerIngestLog.encode(append.batch())));
+      writes.add(ledger.writeAsync(entries++, LedgerIngestLog.encode(append.batch().after(mark))));
       mentions += append.batch().mentions();
     }
     for (CompletableFuture<Long> write : writes) {
@@ -233,7 +240,9 @@ final class LedgerAppender implements StreamAppender {
     ledgers.get().awaitThreeDisks();
     // The znode comes first, so a ledger without one is garbage.
     stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
+    CompletableFuture<Long> marked = ledgers.get().streams().mark();
     ledger = await(ledgers.get().create(stream.id()), deadline);
+    mark = notesMark ? await(marked, deadline) : 0;
   }
 
   /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */

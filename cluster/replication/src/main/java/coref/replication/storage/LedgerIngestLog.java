@@ -51,11 +51,12 @@ final class LedgerIngestLog implements IngestLog {
 
   @Override
   public StreamAppender appender() {
-    return new LedgerAppender(ledgers, update -> CompletableFuture.completedFuture(false));
+    return new LedgerAppender(
+        ledgers, update -> CompletableFuture.completedFuture(false), /* notesMark= */ false);
   }
 
   StreamAppender appender(PositionForwarder positions) {
-    return new LedgerAppender(ledgers, positions::offer);
+    return new LedgerAppender(ledgers, positions::offer, /* notesMark= */ true);
   }
 
   void record(List<PositionUpdate> updates) throws IOException {
@@ -126,6 +127,13 @@ final class LedgerIngestLog implements IngestLog {
     for (long stream : streams) {
       var unused = ledgers.get().streams().seal(stream);
     }
+  }
+
+  /** A stream is either listed and sealed here, or is created later and so reads the mark. */
+  @Override
+  public void mark(long ticket) throws IOException {
+    ledgers.get().streams().raiseMark(ticket);
+    seal(streams());
   }
 
   /** Drops whole streams. Later cuts leave them out: a stream's id is never used again. */

@@ -61,13 +61,14 @@ public record Presence(long sent, List<Cover> covers) {
 
   /**
    * Whether a withdrawal with this ticket is meant for the body's revision: that was there when the
-   * ticket was drawn, or the ticket's own command has sent it.
+   * ticket was drawn, or the ticket's own command has sent it. A first body of an earlier command
+   * is meant too, whenever it came: a feed need not wait for one request before it begins the next.
    *
    * @param afterTicket as in {@link Mention}
    * @param number as {@link #numberOf} gives it
    */
-  public static boolean isKnownTo(long ticket, long afterTicket, long number) {
-    return afterTicket < ticket || number >= ticket;
+  public static boolean isKnownTo(long ticket, long revision, long afterTicket, long number) {
+    return afterTicket < ticket || number >= ticket || (revision == 0 && number > 0);
   }
 
   public Presence afterSend(long number) {

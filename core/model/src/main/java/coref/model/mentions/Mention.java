@@ -23,8 +23,8 @@ import java.util.Map;
  * @param revisioned whether that load's table has revisions, so that its number orders nothing
  * @param ticket the number of the last command that sent this id outside a load, or 0. It ranks no
  *     body, and only orders the id against withdrawals. In no JSON either
- * @param afterTicket the last ticket that had been drawn when its revision first came, or 0 if that
- *     revision is 0. In no JSON either
+ * @param afterTicket the last ticket that had been drawn when its revision first came. For revision
+ *     0 on a cluster, only the last one that has marked the log. In no JSON either
  */
 public record Mention(
     String id,

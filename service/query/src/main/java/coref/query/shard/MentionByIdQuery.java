@@ -75,7 +75,10 @@ public record MentionByIdQuery(String id, boolean whole)
     public record Answer(long revision, boolean isErased, long afterTicket, long sent) {
       /** If the highest revision came later, any lower one serves: none of them is resolved. */
       public long revisionAt(long ticket) {
-        return Presence.isKnownTo(ticket, afterTicket, sent) ? revision : revision - 1;
+        if (Presence.isKnownTo(ticket, revision, afterTicket, sent)) {
+          return revision;
+        }
+        return revision == 0 ? Withdrawal.NO_REVISION : revision - 1;
       }
 
       public boolean isStoredOrWithdrawn() {

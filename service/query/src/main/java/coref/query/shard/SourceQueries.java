@@ -56,8 +56,12 @@ public final class SourceQueries {
     }
   }
 
-  /** The start of a slice, on one shard, as the ids and revisions of one source's mentions. */
-  public record Ids(HandleRange slice, long shardEnd, String source)
+  /**
+   * The start of a slice, on one shard, as the ids and revisions of one source's mentions.
+   *
+   * @param before unless it is 0, a mention is left out if its revision came after this ticket
+   */
+  public record Ids(HandleRange slice, long shardEnd, String source, long before)
       implements ShardQuery<LineChunk> {
     private static final int CHUNK_BYTES = 128 << 10;
 
@@ -76,11 +80,16 @@ public final class SourceQueries {
 
     @Override
     public void writeTo(ByteWriter out) {
-      out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(source);
+      out.fixed64(slice.first())
+          .fixed64(slice.last())
+          .fixed64(shardEnd)
+          .string(source)
+          .varint(before);
     }
 
     static Ids readFrom(ByteReader in) {
-      return new Ids(new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), in.string());
+      return new Ids(
+          new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), in.string(), in.varint());
     }
 
     @Override
@@ -97,7 +106,8 @@ public final class SourceQueries {
               covered[0],
               (handle, row) -> {
                 String id = ShardLookup.idOf(row);
-                if (id.startsWith(prefix)) {
+                if (id.startsWith(prefix)
+                    && (before == 0 || ShardLookup.mentionOf(row).afterTicket() < before)) {
                   JsonStringEncoder.getInstance().quoteAsString(id, lines.append("{\"id\":\""));
                   long revision = Mention.revisionOf(new ByteReader(row));
                   lines.append("\",\"seen_revision\":").append(revision).append("}\n");

@@ -465,13 +465,13 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     }
 
     @Override
-    public Set<Long> streams() {
-      throw new AssertionError("a gateway only appends");
+    public Set<Long> streams() throws IOException {
+      return files.log().streams();
     }
 
     @Override
-    public void seal(Set<Long> streams) {
-      throw new AssertionError("a gateway only appends");
+    public void seal(Set<Long> streams) throws IOException {
+      files.log().seal(streams);
     }
 
     @Override

@@ -24,4 +24,9 @@ final class LocalTicketCounter implements TicketCounter {
   public synchronized long lastTicket() {
     return tickets;
   }
+
+  @Override
+  public long lastTicketIfLocal() {
+    return lastTicket();
+  }
 }

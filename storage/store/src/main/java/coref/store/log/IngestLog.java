@@ -49,6 +49,15 @@ public interface IngestLog {
   /** Has later appends go to other streams, so that these are trimmed once a cut holds them. */
   void seal(Set<Long> streams) throws IOException;
 
+  /**
+   * Makes a ticket a point in the log: a body that reaches a gateway after this call has an {@code
+   * afterTicket} of at least that. It seals all streams. The default is for a log whose gateway
+   * knows the last ticket anyway.
+   */
+  default void mark(long ticket) throws IOException {
+    seal(streams());
+  }
+
   /** May drop entries of this cut, whose mentions are in a published snapshot. */
   void trim(Cut published) throws IOException;
 }

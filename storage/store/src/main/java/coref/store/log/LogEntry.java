@@ -133,6 +133,21 @@ public record LogEntry(int mentions, byte[] bytes) {
     return new LogEntry(1, out.toBytes());
   }
 
+  /** The same, in which each body has an {@link Mention#afterTicket} of at least this one. */
+  public LogEntry after(long ticket) {
+    if (ticket == 0 || !hasMentions()) {
+      return this;
+    }
+    ByteWriter out = new ByteWriter(bytes.length + Long.BYTES * mentions);
+    forEach(
+        it -> {
+          boolean isBody = !it.isTombstone() && !it.isWithdrawal();
+          (isBody && it.afterTicket() < ticket ? it.withAfterTicket(ticket) : it).writeTo(out);
+        },
+        event -> {});
+    return new LogEntry(mentions, out.toBytes());
+  }
+
   /** False for a decision event. The bytes of entries that have mentions may be joined. */
   public boolean hasMentions() {
     return bytes.length > 0 && bytes[0] != 0;

@@ -16,6 +16,11 @@ public interface TicketCounter {
    */
   long lastTicket() throws IOException;
 
+  /** The same if that takes no call to another node, and otherwise 0. */
+  default long lastTicketIfLocal() {
+    return 0;
+  }
+
   /** As {@link #nextTicket}, but no loss of disks that the service outlasts has it given again. */
   default long nextConfirmedTicket() throws IOException {
     return nextTicket();

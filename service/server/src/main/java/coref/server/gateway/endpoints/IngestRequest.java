@@ -83,9 +83,14 @@ final class IngestRequest {
     long maxRevision = Revisions.max(newest.epoch(), newest.provenance().restoredRevision());
     LongList fingerprints = new LongArrayList();
     Supplier<Long> lastTicket = Suppliers.memoize(() -> lastTicket(tickets, newest));
+    long local = tickets.lastTicketIfLocal();
+    long known = local == 0 ? 0 : local + newest.provenance().ticketOffset();
     ValidatedMentions mentions =
         ValidatedMentions.parse(
-            body, maxRevision, given -> numbered(prepare(given, fingerprints), lastTicket), memory);
+            body,
+            maxRevision,
+            given -> numbered(prepare(given, fingerprints), known, lastTicket),
+            memory);
     if (counted > AwaitedEntities.MAX_MENTIONS) {
       throw new BadInputException(
           "\"wait\" takes up to %d mentions; send fewer, or use /v1/barrier. Nothing was stored."
@@ -114,14 +119,15 @@ final class IngestRequest {
 
   /**
    * Gives it its place among the withdrawals. Asking for the last ticket takes a cluster a quorum
-   * round, so a feed of new mentions is spared that.
+   * round, so a feed of new mentions is spared that, and notes only what is known without asking.
    */
-  private Mention numbered(Mention mention, Supplier<Long> lastTicket) {
+  private Mention numbered(Mention mention, long knownTicket, Supplier<Long> lastTicket) {
     Mention numbered =
         ticket > 0
             ? mention.withTicket(ticket)
             : mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
-    return mention.revision() == 0 ? numbered : numbered.withAfterTicket(lastTicket.get());
+    long after = mention.revision() == 0 ? knownTicket : lastTicket.get();
+    return after == 0 ? numbered : numbered.withAfterTicket(after);
   }
 
   private static long lastTicket(TicketCounter tickets, Manifest newest) {

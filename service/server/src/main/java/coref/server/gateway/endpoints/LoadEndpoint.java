@@ -20,6 +20,8 @@ import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.ingest.IdOverlap;
+import coref.server.gateway.ingest.ReplacementFence;
+import coref.server.gateway.ingest.ReplacementFence.Claim;
 import coref.server.gateway.ingest.RequestSource;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
@@ -78,9 +80,23 @@ final class LoadEndpoint implements AutoCloseable {
 
   CompletableFuture<ApiResponse> begin(ApiRequest request) {
     RequestSource source = RequestSource.of(request);
+    Claim claim = Claim.of(request, numberIn(request, "ticket"));
     return uploads
         .receiveSmall(request, MAX_SAMPLE_BYTES)
-        .thenCompose(body -> epochs.readLatest(snapshot -> begin(request, body, source, snapshot)));
+        .thenCompose(
+            body ->
+                claim != null
+                    ? markLog(claim)
+                    : epochs.readLatest(snapshot -> begin(request, body, source, snapshot)));
+  }
+
+  /** Draws the ticket before which a replacement lists its source. */
+  private CompletableFuture<ApiResponse> markLog(Claim claim) {
+    ReplacementFence fence = new ReplacementFence(deployment);
+    Callable<ApiResponse> marking =
+        () -> reply(fence.markLog(claim, () -> draw().join()), new IdOverlap(List.of()));
+    return requireGiven(claim.ticket())
+        .thenCompose(given -> epochs.failIfPartitioned(samples.call(marking)));
   }
 
   private CompletableFuture<ApiResponse> begin(

@@ -143,8 +143,12 @@ public final class SnapshotEndpoints {
           "Listing the ids of \"%s\" needs the right \"read\" too, or a token for that source."
               .formatted(source));
     }
+    long before = LoadEndpoint.numberIn(request, "before");
     return stream(
-        request, NDJSON, slice(request), (reader, rest) -> reader.sources().idsOf(source, rest));
+        request,
+        NDJSON,
+        slice(request),
+        (reader, rest) -> reader.sources().idsOf(source, before, rest));
   }
 
   /** For whoever erases a person, and has to find her bodies that no entity lists. */

@@ -10,6 +10,7 @@ import coref.store.log.IngestLog;
 import coref.store.log.Precondition;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps out the late requests of a replacement of a source, once a later one has begun. That one
@@ -85,19 +86,39 @@ public final class ReplacementFence {
    * @return what this request has to be appended under
    */
   public Precondition pass(Claim claim) throws IOException {
+    if (!claim.id.equals(fence(claim).get(keyOf(claim.source) + SEALED))) {
+      IngestLog log = notes.deployment().storage().log();
+      log.seal(log.streams());
+      noteSealed(claim);
+    }
+    return new IsLatest(notes, claim.source, claim.id);
+  }
+
+  /**
+   * Passes the fence, and draws the ticket that divides the source's mentions: those that are sent
+   * once this has returned come after it, and no row of an earlier replacement does. It blocks.
+   */
+  public long markLog(Claim claim, LongSupplier draw) throws IOException {
+    var unused = fence(claim);
+    long ticket = draw.getAsLong();
+    notes.deployment().storage().log().mark(ticket);
+    noteSealed(claim);
+    return ticket;
+  }
+
+  /** Returns the notes, in which this is the latest replacement of its source. */
+  private Map<String, String> fence(Claim claim) throws IOException {
     String key = keyOf(claim.source);
     Map<String, String> read = notes.read(DOCUMENT);
     if (claim.isLaterThan(read.get(key))) {
       read = notes.update(DOCUMENT, key, now -> claim.isLaterThan(now) ? claim.toNote() : now);
     }
-    IsLatest latest = new IsLatest(notes, claim.source, claim.id);
-    latest.requireIn(read);
-    if (!claim.id.equals(read.get(key + SEALED))) {
-      IngestLog log = notes.deployment().storage().log();
-      log.seal(log.streams());
-      var unused = notes.keep(DOCUMENT, key + SEALED, claim.id, /* replaces= */ true);
-    }
-    return latest;
+    new IsLatest(notes, claim.source, claim.id).requireIn(read);
+    return read;
+  }
+
+  private void noteSealed(Claim claim) throws IOException {
+    var unused = notes.keep(DOCUMENT, keyOf(claim.source) + SEALED, claim.id, /* replaces= */ true);
   }
 
   private static String keyOf(String source) {

@@ -86,7 +86,8 @@ public final class WaitingMentions {
         mention -> {
           if (!mention.isWithdrawal()
               && !mention.isTombstone()
-              && Presence.isKnownTo(ticket, mention.afterTicket(), Presence.numberOf(mention))) {
+              && Presence.isKnownTo(
+                  ticket, mention.revision(), mention.afterTicket(), Presence.numberOf(mention))) {
             PartyId.ofUnnumbered(mention)
                 .ifPresent(
                     party ->
