@@ -10,7 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Applies sends and withdrawals to an id that is not erased, by the table in docs/architecture.md.
@@ -39,21 +43,10 @@ public final class IdAdmission {
    * Takes the commands of one epoch in the order of their numbers. Only a withdrawal changes how a
    * body is ranked, so all bodies between two of them are ranked together.
    *
-   * <p>If the id is out and only sends have come, those without a number are taken last. One may
-   * have followed the send that brings the id back, and must not be replaced in silence.
+   * <p>A send without a number may have followed the one that brings the id back, and must not be
+   * replaced in silence. So it is taken after the numbered sends that began before it came.
    */
   void apply(List<RankedBody> bodies, List<Cover> withdrawals) {
-    if (best != null && isOut() && withdrawals.isEmpty()) {
-      Map<Boolean, List<RankedBody>> byNumber =
-          bodies.stream().collect(partitioningBy(body -> Presence.numberOf(body.mention()) > 0));
-      applyInOrder(byNumber.get(true), withdrawals);
-      applyInOrder(byNumber.get(false), withdrawals);
-    } else {
-      applyInOrder(bodies, withdrawals);
-    }
-  }
-
-  private void applyInOrder(List<RankedBody> bodies, List<Cover> withdrawals) {
     NavigableMap<Long, List<RankedBody>> bodiesUpTo = new TreeMap<>();
     NavigableMap<Long, List<Cover>> withdrawalsAt = new TreeMap<>();
     withdrawals.forEach(
@@ -61,16 +54,37 @@ public final class IdAdmission {
     withdrawalsAt.keySet().forEach(number -> bodiesUpTo.put(number, new ArrayList<>()));
     presence.covers().forEach(cover -> bodiesUpTo.put(cover.number(), new ArrayList<>()));
     bodiesUpTo.put(Mention.LAST_TICKET, new ArrayList<>());
-    bodies.forEach(
-        body -> bodiesUpTo.ceilingEntry(Presence.numberOf(body.mention())).getValue().add(body));
+    ToLongFunction<RankedBody> place = placesOf(bodies, withdrawals);
+    bodies.forEach(body -> bodiesUpTo.ceilingEntry(place.applyAsLong(body)).getValue().add(body));
     bodiesUpTo.forEach(
         (number, step) -> {
-          if (!step.isEmpty()) {
-            step.sort(RankedBody.ADMISSION_ORDER);
-            send(step);
-          }
+          step.sort(RankedBody.ADMISSION_ORDER);
+          boolean isWithheld = best != null && isOut();
+          Map<Boolean, List<RankedBody>> follows =
+              step.stream()
+                  .collect(
+                      partitioningBy(
+                          body -> isWithheld && numberOf(body) < place.applyAsLong(body)));
+          Stream.of(false, true).map(follows::get).filter(it -> !it.isEmpty()).forEach(this::send);
           withdrawalsAt.getOrDefault(number, List.of()).forEach(this::withdraw);
         });
+  }
+
+  /** Gives a body's own number, or else that of the last send which it is taken to follow, or 0. */
+  private ToLongFunction<RankedBody> placesOf(List<RankedBody> bodies, List<Cover> withdrawals) {
+    NavigableSet<Long> numbers = new TreeSet<>(List.of(0L));
+    bodies.forEach(body -> numbers.add(numberOf(body)));
+    // A note may be too low. With only sends, no body can have come before the withdrawal.
+    long allFollow = withdrawals.isEmpty() && best != null && isOut() ? numbers.last() : 0;
+    return body ->
+        numberOf(body) > 0
+            ? numberOf(body)
+            : Math.max(
+                allFollow, withdrawals.isEmpty() ? 0 : numbers.floor(body.mention().afterTicket()));
+  }
+
+  private static long numberOf(RankedBody body) {
+    return Presence.numberOf(body.mention());
   }
 
   public void withdraw(Cover cover) {

@@ -23,6 +23,8 @@ final class AllHistoriesTest {
 
   private enum Kind {
     PLAIN,
+    /** It has no number either, but notes the last one that was drawn before it. */
+    PLAIN_NOTED,
     TICKET,
     TABLE,
     TABLE_WITH_REVISIONS,
@@ -49,12 +51,13 @@ final class AllHistoriesTest {
     }
 
     long numberSent() {
-      return kind == Kind.PLAIN ? 0 : number;
+      return kind == Kind.PLAIN || kind == Kind.PLAIN_NOTED ? 0 : number;
     }
 
     Mention logged() {
       return switch (kind) {
         case PLAIN -> body();
+        case PLAIN_NOTED -> body().withAfterTicket(number - 1);
         case TICKET -> body().withTicket(number);
         case TABLE -> body().inLoad(number, true, false);
         case TABLE_WITH_REVISIONS -> body().inLoad(number, true, true);
@@ -104,6 +107,21 @@ final class AllHistoriesTest {
     assertThat(histories).isGreaterThan(40_000);
   }
 
+  /** A busy service takes in one epoch what an idle one takes in several. */
+  @Test
+  void soDoesEveryHistoryOfFourWithPlainRivals() {
+    List<Op> kinds = new ArrayList<>(List.of(new Op(Kind.WITHDRAW_SEEN, null, 0, 0)));
+    for (Party party : Party.values()) {
+      for (Kind kind : List.of(Kind.PLAIN_NOTED, Kind.TICKET, Kind.TABLE_WITH_REVISIONS)) {
+        kinds.add(new Op(kind, party, 0, 0));
+      }
+    }
+    extend(List.of(), 4, kinds);
+
+    assertThat(broken).isEmpty();
+    assertThat(histories).isGreaterThan(2_000);
+  }
+
   private static List<Op> kindsOf(Party... parties) {
     List<Op> kinds = new ArrayList<>();
     for (Party party : parties) {
@@ -127,6 +145,7 @@ final class AllHistoriesTest {
         histories++;
         arriveInEveryOrder(history, transitions.empty(), history, revisionServedAfter(history));
         checkLastCommand(history);
+        checkReturnInOneEpoch(history);
       }
       return;
     }
@@ -225,6 +244,38 @@ final class AllHistoriesTest {
             .filter(served -> !Objects.equals(served, after.served()))
             .collect(toSet());
     require(afterRetries.isEmpty(), "a retry of a withdrawal changes nothing", history);
+  }
+
+  /** If the history ends in a withdrawal, a return and a plain send, or the send comes first. */
+  private void checkReturnInOneEpoch(List<Op> history) {
+    List<Op> three = history.subList(history.size() - 3, history.size());
+    List<Kind> kinds = three.stream().map(Op::kind).toList();
+    int plain = kinds.indexOf(Kind.PLAIN_NOTED);
+    int withdrawal = kinds.indexOf(Kind.WITHDRAW_SEEN);
+    if (plain < 0
+        || withdrawal < 0
+        || three.subList(withdrawal, 3).stream()
+            .allMatch(op -> op.numberSent() == 0 || !op.isSend())) {
+      return;
+    }
+    OneIdShard before = transitions.empty();
+    for (Op op : history.subList(0, history.size() - 3)) {
+      before = transitions.after(before, List.of(op));
+    }
+    OneIdShard apart = before;
+    for (Op op : three) {
+      apart = transitions.after(apart, List.of(op));
+    }
+    OneIdShard together = transitions.after(before, three);
+    require(
+        Objects.equals(apart.served(), together.served()),
+        "one epoch serves what three do",
+        history);
+    Mention body = three.get(plain).body();
+    require(
+        plain < 2 || apart.listsAsConflict(body) == together.listsAsConflict(body),
+        "a rival that follows a return is listed as in three epochs",
+        history);
   }
 
   private void require(boolean holds, String rule, List<Op> history) {
