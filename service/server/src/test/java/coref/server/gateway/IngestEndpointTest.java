@@ -197,6 +197,7 @@ class IngestEndpointTest {
       }
       TestResponse refused = problem(fixture.post(GatewayFixture.mentions(1000, 1)), 429);
       assertThat(refused.header("Retry-After")).isEqualTo("1");
+      assertThat(refused.json().path("detail").asText()).contains("faster").doesNotContain("disk");
       assertThat(fixture.stored()).isEqualTo(300);
       assertThat(fixture.get("/v1/backlog").json().path("waiting").asLong()).isEqualTo(300);
 
@@ -257,6 +258,21 @@ class IngestEndpointTest {
       fixture.room = 10;
       problem(fixture.post(GatewayFixture.mentions(0, 11)), 429);
       assertThat(fixture.post(GatewayFixture.mentions(0, 10)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBacklogThatTheDiskLimitsIsRefusedInTheDisksName() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
+      fixture.epochsHeld = true;
+      fixture.room = 20;
+      for (int held = 10; held <= 20; held += 10) {
+        assertThat(fixture.post(GatewayFixture.mentions(held, 10)).status()).isEqualTo(200);
+
+        TestResponse refused = problem(fixture.post(GatewayFixture.mentions(100, 11)), 429);
+
+        assertThat(refused.json().path("detail").asText()).contains("disks have no room");
+      }
     }
   }
 

@@ -202,7 +202,7 @@ public final class IngestEndpoint implements AutoCloseable {
         .thenCompose(
             allowed -> {
               if (weight() > 0 && weight() >= allowed) {
-                throw overloaded();
+                throw backlogIsFull();
               }
               return parsers.call(() -> checked(parse(upload, due, asked), asked.replacement()));
             })
@@ -270,7 +270,9 @@ public final class IngestEndpoint implements AutoCloseable {
   private ValidatedMentions parse(RequestBodyReceiver.Upload upload, long due, IngestRequest asked)
       throws IOException {
     if (System.nanoTime() - due > 0) {
-      throw overloaded();
+      throw ProblemException.overloaded(
+          "This node's processor is too busy to read the request. Send it again shortly, or to"
+              + " another node. Nothing was stored.");
     }
     return asked.parse(
         upload.read(),
@@ -346,7 +348,7 @@ public final class IngestEndpoint implements AutoCloseable {
       return completedFuture(0L);
     }
     if (!backlog.tryBegin(body, epochs.lastSeen(), allowed, room)) {
-      throw overloaded();
+      throw weight() + body.weight() > allowed ? backlogIsFull() : diskIsFull();
     }
     return parsers
         .call(() -> body.appendTo(appender, append.precondition))
@@ -385,10 +387,20 @@ public final class IngestEndpoint implements AutoCloseable {
         .withHeader(GATEWAY, gateway);
   }
 
-  private static ProblemException overloaded() {
+  /** The backlog's limit is the lesser of what an epoch takes and what the disks have room for. */
+  private ProblemException backlogIsFull() {
+    long limit = backlogLimit();
+    return deployment.backlogThatFits(limit) < limit
+        ? diskIsFull()
+        : ProblemException.overloaded(
+            "Mentions are coming faster than they can be resolved; send these again shortly."
+                + " Nothing was stored.");
+  }
+
+  private static ProblemException diskIsFull() {
     return ProblemException.overloaded(
-        "Mentions are coming faster than they can be resolved; send these again shortly."
-            + " Nothing was stored.");
+        "The disks have no room to resolve more mentions than those that wait. Send these again"
+            + " shortly, and add nodes or disk if it lasts. Nothing was stored.");
   }
 
   private static ProblemException unknownOutcome() {
