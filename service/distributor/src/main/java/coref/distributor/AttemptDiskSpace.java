@@ -5,8 +5,8 @@ import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
 import coref.distributor.disk.MergeTiming;
-import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
@@ -22,7 +22,7 @@ final class AttemptDiskSpace {
   private static final int MAX_CONCURRENT_FAMILIES = 3;
 
   private final DiskBudget diskBudget;
-  private final InferenceSettings search;
+  private final DayPrecedence precedence;
   private final EpochWorkers.Factory factory;
   private final Manifest base;
   private final DraftSnapshot draft;
@@ -30,14 +30,24 @@ final class AttemptDiskSpace {
   private LongSupplier freeBytes;
   private DiskBudget.Allowance allowance;
 
+  /** Whether the pass has been told to advance a refit, and is no day's. */
+  private boolean yieldsToDay;
+
   AttemptDiskSpace(
       BuildAttempt.Shared shared, Manifest base, DraftSnapshot draft, LongSupplier mentions) {
     this.diskBudget = shared.diskBudget();
-    this.search = shared.search();
+    this.precedence = shared.precedence();
     this.factory = shared.factory();
     this.base = base;
     this.draft = draft;
     this.mentions = mentions;
+  }
+
+  /** For a pass that may advance a refit. */
+  EpochWorkers.Factory workers() {
+    return base.resolution().refit() == null
+        ? factory
+        : precedence.yielding(factory, () -> yieldsToDay);
   }
 
   /** The workers of a new pass, which measure the free space along with their stages. */
@@ -46,6 +56,7 @@ final class AttemptDiskSpace {
     Pipeline pipeline = new Pipeline(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);
     allowance = null;
+    yieldsToDay = false;
     return pipeline;
   }
 
@@ -57,9 +68,7 @@ final class AttemptDiskSpace {
   }
 
   private boolean isDay() {
-    int shards = base.sharding().shards();
-    return CutDebouncer.isDay(mentions.getAsLong(), base.resolution().mentions(), shards)
-        && !search.isFull(mentions.getAsLong(), shards);
+    return precedence.isDay(base, mentions.getAsLong());
   }
 
   /**
@@ -70,16 +79,22 @@ final class AttemptDiskSpace {
     if (allowance == null) {
       allowance =
           diskBudget.allocate(freeBytes.getAsLong(), draft.manifest(), mentions.getAsLong());
+      RefitProgress refit = base.resolution().refit();
+      if (refit != null
+          && refit.needsDiskSpace()
+          && precedence.postpones(base, mentions.getAsLong())) {
+        allowance = allowance.withRefitPaused();
+      }
     }
     return allowance;
   }
 
   /** A refit that switched tables between two passes would forget where mentions came from. */
   RefitDiskSpace refitDiskSpace(PassPosition pass) {
-    RefitDiskSpace diskSpace = allowance().refit();
-    return pass == PassPosition.EARLIER && diskSpace == RefitDiskSpace.ENOUGH
-        ? RefitDiskSpace.NOT_YET
-        : diskSpace;
+    RefitDiskSpace diskSpace =
+        (pass == PassPosition.EARLIER ? allowance().withRefitPaused() : allowance()).refit();
+    yieldsToDay = diskSpace == RefitDiskSpace.ENOUGH && !isDay();
+    return diskSpace;
   }
 
   /**

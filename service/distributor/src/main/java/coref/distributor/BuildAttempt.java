@@ -66,9 +66,11 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       BlobModelStore models,
       EpochStages epochStages,
       DiskBudget diskBudget,
+      DayPrecedence precedence,
       AttemptLog attempts) {
     Shared with(EpochWorkers.Factory workers) {
-      return new Shared(environment, workers, search, models, epochStages, diskBudget, attempts);
+      return new Shared(
+          environment, workers, search, models, epochStages, diskBudget, precedence, attempts);
     }
   }
 
@@ -317,7 +319,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private Optional<RecoveryPass> runPass(PassSpec spec, boolean last, UnaryOperator<Workers> bound)
       throws IOException {
     boolean refit = last && refitRequests > base.refitRequests();
-    try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
+    try (EpochWorkers workers = disk.workers().begin(draft.manifest(), input.mentions())) {
       Pipeline pipeline = disk.beginPass(bound.apply(workers));
       PassResult outcome =
           resolve(

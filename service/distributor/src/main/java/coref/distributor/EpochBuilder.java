@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import coref.dataflow.plan.Pipeline;
+import coref.distributor.PreemptibleWorkers.PreemptedException;
 import coref.distributor.checkpoint.Checkpoint;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
@@ -46,6 +47,7 @@ final class EpochBuilder {
   private final InferenceSettings search;
   private final BuildAttempt.Shared shared;
   private final DiskBudget diskBudget;
+  private final DayPrecedence precedence;
   private final AttemptLog attempts;
   private final Checkpoint checkpoint;
   private final RestoreClaim restoreClaim;
@@ -71,6 +73,7 @@ final class EpochBuilder {
             environment.storage().blobs().keepsRebuildReserve(),
             environment.segments().freeBytes(),
             clock);
+    this.precedence = new DayPrecedence(environment.storage().log(), search, clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
     this.checkpoint = new Checkpoint(environment.storage(), clock);
     this.restoreClaim = new RestoreClaim(environment.storage());
@@ -81,7 +84,14 @@ final class EpochBuilder {
     BlobModelStore models = new BlobModelStore();
     this.shared =
         new BuildAttempt.Shared(
-            environment, factory, search, models, epochStages.apply(models), diskBudget, attempts);
+            environment,
+            factory,
+            search,
+            models,
+            epochStages.apply(models),
+            diskBudget,
+            precedence,
+            attempts);
   }
 
   /**
@@ -159,7 +169,11 @@ final class EpochBuilder {
   }
 
   Purger purger() {
-    return new Purger(environment, factory, search);
+    return new Purger(environment, precedence.yielding(factory, () -> true), search);
+  }
+
+  DayPrecedence precedence() {
+    return precedence;
   }
 
   SnapshotRebuilder rebuilder() {
@@ -209,7 +223,7 @@ final class EpochBuilder {
       diskBudget.built(attempt.disk().allowance(), attempt.disk().merging(), next);
       diskBudget.addUnmergedRevisions(attempt.disk().unmergedRevisions(next));
       return next;
-    } catch (TentativeCut.BurstResumedException notAFailure) {
+    } catch (TentativeCut.BurstResumedException | PreemptedException notAFailure) {
       throw notAFailure;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       diskBudget.failed(base, AttemptLog.isOfCode(e), DiskReserve.isLackOfSpace(e));

@@ -239,7 +239,9 @@ public final class EpochLoop implements AutoCloseable {
             awaitWakeUp();
           }
         } catch (PreemptedException e) {
-          LOG.info("The lost files have returned, so the rebuild is abandoned");
+          LOG.info("The attempt is abandoned: a day has come, or the lost files have returned");
+          debouncer.idle();
+          stored.discard();
         } catch (IOException | RuntimeException | VirtualMachineError e) {
           if (closed || Thread.currentThread().isInterrupted()) {
             return;
@@ -281,7 +283,7 @@ public final class EpochLoop implements AutoCloseable {
     }
     Turn turn =
         new Turn(published, cut, mentionsWait(published, cut), attempts.current(), followsOwnEpoch);
-    Optional<MaintenanceTask> task = maintenance.nextDue(turn);
+    Optional<MaintenanceTask> task = nextTask(turn, maintenance);
     if (task.isEmpty()) {
       TuningWatch.requestRefitIfDue(published, storage);
       stored.dropCheckpoint(published);
@@ -319,6 +321,17 @@ public final class EpochLoop implements AutoCloseable {
       idle.restartPass();
     }
     return true;
+  }
+
+  private Optional<MaintenanceTask> nextTask(Turn turn, Maintenance maintenance)
+      throws IOException {
+    Manifest base = turn.published();
+    long waiting = turn.cut().mentionsSince(base.cut());
+    DayPrecedence precedence = builder.precedence();
+    precedence.beginTurn(base, maintenance.nearsDeadline());
+    return maintenance
+        .nextDue(turn)
+        .filter(task -> !(task.yieldsToDays() && precedence.postpones(base, waiting)));
   }
 
   /** Clears away what a failed attempt has left, and returns the newest snapshot. */

@@ -32,7 +32,7 @@ final class PreemptibleWorkers implements EpochWorkers.Factory {
   }
 
   /** The stage was given up. The workers can only be closed. */
-  static final class PreemptedException extends RuntimeException {
+  static final class PreemptedException extends CancellationException {
     private static final long serialVersionUID = 1L;
   }
 
@@ -91,7 +91,7 @@ final class PreemptibleWorkers implements EpochWorkers.Factory {
           task.run();
           ended.release();
         };
-    ThreadPools.daemons("idle-search").newThread(drive).start();
+    ThreadPools.daemons("preemptible").newThread(drive).start();
     try {
       while (true) {
         try {

@@ -86,7 +86,9 @@ final class PurgeStepTest {
     passes.run(pipeline -> pipeline.run(carry));
 
     Manifest purged =
-        builder.purger().step(passes.result(published.resolution(), published.provenance()));
+        builder
+            .purger()
+            .step(passes.result(published.resolution(), published.provenance()), () -> {});
 
     assertThat(purged.erasures().needsPurge()).isFalse();
     try (ShardView view = local.environment.segments().open(purged.segments().get(0))) {
@@ -284,7 +286,7 @@ final class PurgeStepTest {
     local.storage.log().appender().append(LogEntry.of(holders).get(0)).join();
     Manifest published = publish(ERASED.with(REWRITING, 0));
 
-    assertThat(sketchedValues(builder.purger().step(published)))
+    assertThat(sketchedValues(builder.purger().step(published, () -> {})))
         .isNotEmpty()
         .containsAll(sketchedValues(published));
   }
@@ -307,7 +309,7 @@ final class PurgeStepTest {
         new RebuildPassExecutor(local.environment, local.workers, SEARCH, published)
             .result(resolution.with(resolution.model(), due), published.provenance());
 
-    Manifest next = builder.purger().step(base);
+    Manifest next = builder.purger().step(base, () -> {});
 
     assertThat(Purger.waitsForRefit(base)).isFalse();
     assertThat(next.erasures().purge()).isNotNull();

@@ -4,6 +4,7 @@ import coref.dataflow.Workers;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
 import coref.store.Redundancy;
@@ -82,7 +83,14 @@ public final class DiskBudget {
    * @param freeRatio the space on the disks beyond the reserve, as a share of what the snapshot
    *     takes; 0 while a refit waits for more
    */
-  public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
+  public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {
+    /** A refit that is to be given up still is. */
+    public Allowance withRefitPaused() {
+      return refit == RefitDiskSpace.ENOUGH
+          ? new Allowance(RefitDiskSpace.NOT_YET, mergedBytes, freeRatio)
+          : this;
+    }
+  }
 
   private final Redundancy copies;
   private final boolean keepsReserve;
@@ -142,7 +150,7 @@ public final class DiskBudget {
     long wholeReserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
     if (wholeReserve > 0 && !digsOut) {
       // What merges replace stays for a minute, and a day that came meanwhile would be refused.
-      long day = (long) (DAY_SHARE * base.resolution().mentions()) * BYTES_PER_MENTION / shards;
+      long day = roomForDay(base);
       left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * wholeReserve)));
     }
     // Garbage that was tolerated while the disks had space must not keep a refit from running.
@@ -151,6 +159,20 @@ public final class DiskBudget {
         diskSpace,
         (left >> Math.min(failures, Long.SIZE - 1)) / mostCopies(),
         refitWaits ? 0 : freeRatio);
+  }
+
+  /** For each shard. */
+  private static long roomForDay(Manifest base) {
+    long mentions = (long) (DAY_SHARE * base.resolution().mentions());
+    return mentions * BYTES_PER_MENTION / base.sharding().shards();
+  }
+
+  /** The room for each shard below which the gateways would refuse a part of a day. */
+  public static long roomToAdmitDay(Manifest base, BlobStore blobs) {
+    return roomForDay(base)
+        + (blobs.keepsRebuildReserve()
+            ? RebuildReserve.freeOnEachDisk(base, blobs, base.sharding().shards())
+            : 0);
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */

@@ -67,6 +67,11 @@ public final class Maintenance implements AutoCloseable {
     return Optional.empty();
   }
 
+  /** Whether a task can no longer afford to give way to days. */
+  public boolean nearsDeadline() {
+    return tasks.stream().anyMatch(MaintenanceTask::nearsDeadline);
+  }
+
   public void beforePublishing(Manifest next) throws IOException {
     for (MaintenanceTask task : tasks) {
       task.beforePublishing(next);

@@ -50,6 +50,16 @@ public interface MaintenanceTask {
   /** Whether the next epoch has to be built by {@link #step}, even if no mention waits. */
   boolean isDue(Turn turn) throws IOException;
 
+  /** Whether a step takes long, and the epochs can do without it. */
+  default boolean yieldsToDays() {
+    return false;
+  }
+
+  /** Whether it has no time left to yield, as of the last {@link #status}. */
+  default boolean nearsDeadline() {
+    return false;
+  }
+
   /** Does the task's next piece of work, and returns the epoch that was built on the result. */
   Manifest step(Turn turn, NextEpoch epoch)
       throws IOException, InterruptedException, DeposedException;

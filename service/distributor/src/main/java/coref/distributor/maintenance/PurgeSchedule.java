@@ -1,5 +1,7 @@
 package coref.distributor.maintenance;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import coref.common.WallClock;
 import coref.store.ExponentialBackoff;
 import coref.store.snapshot.ErasureState;
@@ -29,6 +31,9 @@ final class PurgeSchedule {
 
   /** An hour in 30 days: time for the cluster to recover, and for the other nodes' restarts. */
   private static final int GRACES_IN_DEADLINE = 720;
+
+  /** Up to this share of the deadline, a purge gives way to days. */
+  private static final double YIELDING_SHARE = 0.625;
 
   private final Duration deadline;
   private final LongSupplier nanos;
@@ -85,6 +90,16 @@ final class PurgeSchedule {
             || (dueByWallClockSince != null
                 && now - dueByWallClockSince >= deadline.toNanos() / GRACES_IN_DEADLINE))
         && (failures == 0 || now - failedAt >= BACKOFF.after(failures - 1).toNanos());
+  }
+
+  /** For the state of the last call. Either clock is believed, since haste only delays a day. */
+  boolean nearsDeadline() {
+    if (seen == null || !seen.needsPurge()) {
+      return false;
+    }
+    double millis = YIELDING_SHARE * deadline.toMillis();
+    return NANOSECONDS.toMillis(nanos.getAsLong() - waitingSince) >= millis
+        || waitedByWallClock(seen) >= millis;
   }
 
   /** None if it is due or the clock is plainly wrong, or frequent restarts could put it off. */

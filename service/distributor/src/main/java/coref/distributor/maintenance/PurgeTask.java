@@ -12,6 +12,7 @@ import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 
 /** Removes the bytes of erased mentions from the disks, one step before each epoch. */
@@ -60,8 +61,18 @@ final class PurgeTask implements MaintenanceTask {
     return due;
   }
 
+  @Override
+  public boolean yieldsToDays() {
+    return true;
+  }
+
+  @Override
+  public boolean nearsDeadline() {
+    return schedule.nearsDeadline();
+  }
+
   /**
-   * A failed attempt or idle slice, also a predecessor's, may have left erased bytes under the next
+   * A failed or abandoned attempt, also a predecessor's, may have left erased bytes under the next
    * epoch's number. That epoch is then built without a step, which also keeps a failing purge from
    * stopping the epochs.
    */
@@ -80,14 +91,13 @@ final class PurgeTask implements MaintenanceTask {
         // Such as an aborted restore's, whose epoch may be far ahead.
         segments.dropCopies(collector.discardAttempts());
       }
-      Manifest stepped = purger.get().step(published);
+      Manifest stepped = purger.get().step(published, collector::makeRoom);
       recordIfUnrequested(published.erasures());
       return epoch.buildOn(stepped);
+    } catch (CancellationException abandoned) {
+      throw abandoned;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       lastError = EpochAttempts.describe(e);
-      if (e instanceof Purger.NoRoomException) {
-        collector.makeRoom();
-      }
       throw e;
     }
   }

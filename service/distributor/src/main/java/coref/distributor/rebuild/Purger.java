@@ -65,7 +65,7 @@ public final class Purger {
           InferenceTables.UNSETTLED);
 
   /** The disks have no room for the next shard, perhaps because they still hold replaced ones. */
-  public static final class NoRoomException extends IOException {
+  private static final class NoRoomException extends IOException {
     private static final long serialVersionUID = 1L;
 
     NoRoomException(long needed, long free) {
@@ -102,8 +102,11 @@ public final class Purger {
   /**
    * The same epoch, cut and entities, one step on. No blob may have been written for the next epoch
    * yet.
+   *
+   * @param makeRoom frees what earlier steps have replaced. It is run if the disks have too little
+   *     room for this step and a day
    */
-  public Manifest step(Manifest base) throws IOException {
+  public Manifest step(Manifest base, Runnable makeRoom) throws IOException {
     ErasureState erasures = base.erasures();
     ResolutionState resolution = base.resolution();
     PurgeProgress purge = erasures.purge();
@@ -122,10 +125,10 @@ public final class Purger {
               0);
     }
     if (purge.phase() != PurgePhase.REFITTING) {
-      return writeShards(base, purge);
+      return writeShards(base, purge, makeRoom);
     }
     if (resolution.model() == null || resolution.generation() != purge.generation()) {
-      return writeShards(base, purge.at(PurgePhase.REWRITING, 0, 0));
+      return writeShards(base, purge.at(PurgePhase.REWRITING, 0, 0), makeRoom);
     }
     DiskBudget.requireRoomForRefit(freeBytes(base), base, blobs());
     // If the purge has begun already, its refit was given up.
@@ -136,10 +139,11 @@ public final class Purger {
             base.provenance().with(erasures.with(purge, failures)));
   }
 
-  private Manifest writeShards(Manifest base, PurgeProgress purge) throws IOException {
+  private Manifest writeShards(Manifest base, PurgeProgress purge, Runnable makeRoom)
+      throws IOException {
     long epoch = base.epoch() + 1;
     int first = purge.shard();
-    int end = endOfStep(base, first);
+    int end = endOfStep(base, first, makeRoom);
     long since = first == 0 ? epoch : purge.since();
     boolean rewriting = purge.phase() == PurgePhase.REWRITING;
     LOG.info(
@@ -187,17 +191,25 @@ public final class Purger {
   }
 
   /** Takes as many shards as are a step, and as the disks have room for. */
-  private int endOfStep(Manifest base, int first) throws IOException {
+  private int endOfStep(Manifest base, int first, Runnable makeRoom) throws IOException {
     int shards = base.sharding().shards();
     long free = freeBytes(base) * shards;
+    long besideDay = free - DiskBudget.roomToAdmitDay(base, blobs()) * shards;
     long bytes = 0;
     for (int end = first; end < shards; end++) {
       bytes += Segment.bytesOf(base.segments().get(end));
       long needed = DiskBudget.roomForCopy(bytes, blobs().replicationFactor());
-      if (end == first && needed > free) {
+      if ((end - first) * STEPS >= shards && bytes > smallStepBytes) {
+        return end;
+      }
+      if (needed > besideDay) {
+        makeRoom.run();
+      }
+      if (needed > free && end == first) {
+        blobs().borrowSpareCopies();
         throw new NoRoomException(needed, free);
       }
-      if (needed > free || ((end - first) * STEPS >= shards && bytes > smallStepBytes)) {
+      if (needed > free) {
         return end;
       }
     }

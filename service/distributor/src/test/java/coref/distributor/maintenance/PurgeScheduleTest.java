@@ -47,6 +47,22 @@ final class PurgeScheduleTest {
     assertDueHalfwayAfterAJumpOf(-400);
   }
 
+  @Test
+  void aPurgeStopsYieldingToDaysWithOverAThirdOfTheDeadlineLeftByEitherClock() {
+    schedule.isDue(ErasureState.NONE);
+    schedule.isDue(ERASED);
+    nanos.set(Duration.ofDays(18).toNanos());
+    assertThat(schedule.nearsDeadline()).isFalse();
+
+    nanos.set(Duration.ofDays(19).toNanos());
+    assertThat(schedule.nearsDeadline()).isTrue();
+
+    wall.addAndGet(Duration.ofDays(19).toMillis());
+    PurgeSchedule successor = new PurgeSchedule(Duration.ofDays(30), nanos::get, wall::get);
+    successor.isDue(ERASED);
+    assertThat(successor.nearsDeadline()).isTrue();
+  }
+
   private void assertDueHalfwayAfterAJumpOf(int days) {
     assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
     assertThat(schedule.isDue(ERASED)).isFalse();

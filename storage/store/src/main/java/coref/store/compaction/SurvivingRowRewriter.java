@@ -1,5 +1,6 @@
 package coref.store.compaction;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Sharding;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
@@ -28,6 +29,7 @@ public final class SurvivingRowRewriter {
       throws IOException {
     List<Segment> written = new ArrayList<>();
     for (KeySlice slice : KeySlice.of(sharding, shard).split(FILES)) {
+      ThreadPools.checkInterrupted();
       folder
           .write(
               epoch,

@@ -332,7 +332,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     return OverflowRelief.shardsToMove(files.plan(), full, spareShards);
   }
 
-  /** Whether the newest snapshot is being refitted or upgraded, or has yet to be read. */
+  /** Whether the newest snapshot is being refitted, purged or upgraded, or has yet to be read. */
   public boolean mayBeRewriting() {
     RetainedFiles segments = retained;
     return segments == null || segments.isRewriting();

@@ -86,7 +86,10 @@ final class RetainedFiles {
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
     RefitProgress refit = newest.resolution().refit();
-    this.isRewriting = newest.needsUpgrade() || (refit != null && refit.needsDiskSpace());
+    this.isRewriting =
+        newest.needsUpgrade()
+            || newest.erasures().purge() != null
+            || (refit != null && refit.needsDiskSpace());
     this.records = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     this.derived = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     spanById.defaultReturnValue(ShardSpan.NONE);

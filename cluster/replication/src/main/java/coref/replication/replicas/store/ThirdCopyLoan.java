@@ -33,8 +33,8 @@ final class ThirdCopyLoan {
   }
 
   /**
-   * @param isRewriting whether a refit or an upgrade is under way. That prolongs a loan, and begins
-   *     none
+   * @param isRewriting whether a refit, a purge or an upgrade is under way. That prolongs a loan,
+   *     and begins none
    */
   synchronized DerivedCopies copies(boolean isRewriting) {
     if (isRewriting) {
