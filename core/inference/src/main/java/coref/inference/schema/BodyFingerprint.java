@@ -15,8 +15,7 @@ public final class BodyFingerprint {
   private BodyFingerprint() {}
 
   public static long of(Mention mention) {
-    ByteWriter body = new ByteWriter();
-
+    ByteWriter body = new ByteWriter(512);
     String doc = mention.doc() == null ? null : withoutSource(mention.doc(), mention.id());
     MentionJson.withoutLayout(mention.withIds(mention.id(), doc)).writeTo(body);
     return idPart(ShardLookup.keyOf(mention.id())) | (Hashes.of(body.toBytes()) & BODY_BITS);

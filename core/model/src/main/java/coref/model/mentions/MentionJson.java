@@ -318,6 +318,9 @@ public final class MentionJson {
    * number. It is for comparing, and is never shown.
    */
   public static Mention withoutLayout(Mention mention) {
+    if (mention.extra().isEmpty()) {
+      return mention.inLoad(0);
+    }
     Map<String, String> extra = new TreeMap<>(mention.extra());
     extra.remove("attrs", "{}");
     extra.remove(PartyId.MARK);
