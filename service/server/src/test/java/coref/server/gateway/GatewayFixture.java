@@ -55,6 +55,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -134,6 +135,10 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
   volatile boolean stalled;
   volatile boolean hasBuiltAnEpoch;
+
+  /** Each epoch takes one before it is published. */
+  volatile Semaphore epochPermits = new Semaphore(Integer.MAX_VALUE);
+
   URI url;
 
   GatewayFixture(Path folder, GatewayLimits limits) throws IOException {
@@ -213,6 +218,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     while (epochsHeld) {
       Thread.sleep(10);
     }
+    epochPermits.acquire();
   }
 
   static String mention(String id, String name) {

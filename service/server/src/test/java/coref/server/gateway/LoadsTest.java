@@ -19,6 +19,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,31 @@ final class LoadsTest {
       assertThat(requests.settlingRequestedUntil())
           .isEqualTo(taken.at("/snapshot/epoch").asLong() + 2);
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void besideAFeedABarrierIsHeldByTheFirstEpochThatHasItsMentions() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      CorefClient client = fixture.client();
+      fixture.epochPermits = new Semaphore(0);
+      fixture.post(row("a", "Ann Lee", "York"));
+      GatewayFixture.await(() -> fixture.hasBuiltAnEpoch);
+      String before = client.get("/v1/barrier").path("barrier").asText();
+      fixture.post(row("b", "Bo Day", "York"));
+      String after = client.get("/v1/barrier").path("barrier").asText();
+      assertThat(state(client, before)).isEqualTo("waiting");
+
+      fixture.epochPermits.release();
+      GatewayFixture.await(() -> fixture.files.pointer().latest().epoch() == 1);
+      assertThat(state(client, before)).isIn("held", "settled");
+      assertThat(state(client, after)).isEqualTo("waiting");
+      fixture.epochPermits.release(1000);
+    }
+  }
+
+  private static String state(CorefClient client, String barrier) throws Exception {
+    return client.get("/v1/barrier?barrier=" + barrier).path("state").asText();
   }
 
   @Test

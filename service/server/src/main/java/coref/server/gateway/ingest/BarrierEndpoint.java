@@ -10,9 +10,9 @@ import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.ingest.VersionVector.Stamp;
+import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.nio.LongBuffer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,29 +21,6 @@ import java.util.concurrent.CompletableFuture;
  * taken. See journal/barriers-and-receipts.md.
  */
 public final class BarrierEndpoint implements AutoCloseable {
-  /**
-   * @param certain an epoch that is known to hold it all
-   * @param stamp null unless the client has asked for one
-   * @param rolledBack whether the disks lack the stamp
-   */
-  private record Barrier(Lineage lineage, long certain, Stamp stamp, boolean rolledBack) {
-    boolean isLost(Manifest snapshot) {
-      return rolledBack || !lineage.leadsTo(snapshot);
-    }
-
-    Barrier heldBy(long epoch) {
-      return new Barrier(lineage, epoch, stamp, rolledBack);
-    }
-
-    String encode() {
-      long[] values =
-          stamp == null
-              ? new long[] {certain}
-              : new long[] {certain, stamp.process(), stamp.count()};
-      return new Lineage.Token(lineage, LongBuffer.wrap(values)).encode();
-    }
-  }
-
   private static final int STAMP_TIMEOUT_SECONDS = 10;
 
   private final VersionVector stamps;
@@ -52,7 +29,7 @@ public final class BarrierEndpoint implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final BoundedThreadPool counters = new BoundedThreadPool("backlog", 1);
 
-  /** A snapshot that lacks some of the log. It always will, so the log is asked only once. */
+  /** A snapshot that lacks some of the log. It always will, so polls ask the log only once. */
   private volatile Lineage incomplete;
 
   private volatile long settlingUntil;
@@ -65,10 +42,10 @@ public final class BarrierEndpoint implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
     String text = request.parameter("barrier");
-    Lineage.Token given = text == null ? null : Lineage.Token.decode(text, "barrier");
+    Barrier given = text == null ? null : Barrier.decode(text);
     boolean stamped = request.flag("stamped");
     // A stamped barrier is asked about to learn of a loss, and not to wait.
-    if (given != null && !isStamped(given)) {
+    if (given != null && given.stamp() == null) {
       var unused = epochs.latest().thenAccept(this::requestSettling);
     }
     return epochs
@@ -76,8 +53,8 @@ public final class BarrierEndpoint implements AutoCloseable {
         .thenCompose(waited -> epochs.latest())
         .thenCompose(
             snapshot ->
-                (given == null ? take(stamped, snapshot) : read(given))
-                    .thenCompose(barrier -> state(barrier, snapshot)));
+                (given == null ? take(stamped, snapshot) : checked(given))
+                    .thenCompose(barrier -> state(barrier, given == null && !stamped, snapshot)));
   }
 
   /**
@@ -100,43 +77,43 @@ public final class BarrierEndpoint implements AutoCloseable {
 
   private CompletableFuture<Barrier> take(boolean stamped, Manifest snapshot) {
     CompletableFuture<Stamp> stamp = stamped ? withStamps(stamps::next) : completedFuture(null);
-    return stamp.thenApply(
-        it -> new Barrier(Lineage.of(snapshot), snapshot.epoch() + 2, it, false));
+    return stamp.thenApply(it -> Barrier.takenAt(snapshot, it));
   }
 
-  private CompletableFuture<Barrier> read(Lineage.Token given) {
-    LongBuffer values = given.values();
-    if (!isStamped(given)) {
-      return completedFuture(new Barrier(given.lineage(), values.get(0), null, false));
-    }
-    Stamp stamp = new Stamp(values.get(1), values.get(2));
-    return withStamps(
-        () -> new Barrier(given.lineage(), values.get(0), stamp, !stamps.includes(stamp)));
-  }
-
-  private static boolean isStamped(Lineage.Token barrier) {
-    return barrier.values().limit() >= 3;
+  private CompletableFuture<Barrier> checked(Barrier given) {
+    return given.stamp() == null
+        ? completedFuture(given)
+        : withStamps(() -> stamps.includes(given.stamp()) ? given : given.asRolledBack());
   }
 
   private <T> CompletableFuture<T> withStamps(Callable<T> work) {
     return stamper.call(work::call).orTimeout(STAMP_TIMEOUT_SECONDS, SECONDS);
   }
 
-  /** The certain epoch never comes if an earlier one holds the whole log. */
-  private CompletableFuture<ApiResponse> state(Barrier barrier, Manifest snapshot) {
-    if (snapshot.epoch() >= barrier.certain
+  /**
+   * The certain epoch never comes if an earlier one holds the whole log.
+   *
+   * @param notesStreams whether the barrier is new, and may say how far the log reaches
+   */
+  private CompletableFuture<ApiResponse> state(
+      Barrier barrier, boolean notesStreams, Manifest snapshot) {
+    if (barrier.isInCutOf(snapshot)) {
+      return epochs.read(snapshot, same -> answer(barrier.heldBy(same.epoch()), same));
+    }
+    if (snapshot.epoch() >= barrier.certain()
         || barrier.isLost(snapshot)
-        || Lineage.of(snapshot).equals(incomplete)) {
+        || (!notesStreams && Lineage.of(snapshot).equals(incomplete))) {
       return epochs.read(snapshot, same -> answer(barrier, same));
     }
     return epochs.failIfPartitioned(
-        waitingAnywhere(snapshot)
+        cutAfter(snapshot)
             .thenCompose(
-                waiting -> {
-                  if (waiting > 0) {
+                log -> {
+                  if (log.mentionsSince(snapshot.cut()) > 0) {
                     incomplete = Lineage.of(snapshot);
                     deployment.wake();
-                    return epochs.read(snapshot, same -> answer(barrier, same));
+                    Barrier waiting = notesStreams ? barrier.upTo(log, snapshot.cut()) : barrier;
+                    return epochs.read(snapshot, same -> answer(waiting, same));
                   }
                   // The log forgets what a later epoch holds, so the epoch is learned again.
                   return epochs.readLatest(
@@ -146,8 +123,11 @@ public final class BarrierEndpoint implements AutoCloseable {
 
   /** How many mentions, of any gateway, the snapshot does not hold. It asks every stream. */
   public CompletableFuture<Long> waitingAnywhere(Manifest snapshot) {
-    return counters.call(
-        () -> deployment.storage().log().cut(snapshot.cut()).mentionsSince(snapshot.cut()));
+    return cutAfter(snapshot).thenApply(log -> log.mentionsSince(snapshot.cut()));
+  }
+
+  private CompletableFuture<Cut> cutAfter(Manifest snapshot) {
+    return counters.call(() -> deployment.storage().log().cut(snapshot.cut()));
   }
 
   private static CompletableFuture<ApiResponse> answer(Barrier barrier, Manifest snapshot) {
@@ -169,7 +149,7 @@ public final class BarrierEndpoint implements AutoCloseable {
     if (barrier.isLost(snapshot)) {
       return "lost";
     }
-    if (snapshot.epoch() < barrier.certain) {
+    if (snapshot.epoch() < barrier.certain()) {
       return "waiting";
     }
     return snapshot.resolution().hasNoWorkLeft() ? "settled" : "held";
