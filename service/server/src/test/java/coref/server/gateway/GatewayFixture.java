@@ -519,7 +519,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
-    return completedFuture(bearable);
+    return completedFuture(backlogThatFits(bearable));
   }
 
   @Override
