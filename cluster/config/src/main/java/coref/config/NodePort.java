@@ -9,6 +9,8 @@ public enum NodePort {
   VOTER_ELECTION(4),
   BOOKIE(5),
   REPLICAS(6),
+  /** As {@link #VOTER_STATUS}, for the other voters alone. */
+  VOTER_PEERS(7),
   WORKER(8),
   SUPERVISOR(9),
   VOTER_STATUS(10);

@@ -1,5 +1,6 @@
 package coref.node;
 
+import coref.coordination.zookeeper.SharedVoterStatus;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -148,14 +149,10 @@ public final class NodeSupervisor {
           new ClusterDiscovery(config, settingsFile.map(NodeSupervisor::secondListBeside));
       config.save();
       NodeSupervisor node = new NodeSupervisor(config, discovery, roles.apply(config), restart);
+      RpcHandler calls = restart.before(StatusServer.NO_OTHER_CALLS, node.stopping::countDown);
+      calls = SharedVoterStatus.of(config).before(discovery.before(node.tellOfWorkerExit(calls)));
       try (StatusServer unused =
-          new StatusServer(
-              config,
-              NodePort.SUPERVISOR,
-              node::status,
-              discovery.before(
-                  node.tellOfWorkerExit(
-                      restart.before(StatusServer.NO_OTHER_CALLS, node.stopping::countDown))))) {
+          new StatusServer(config, NodePort.SUPERVISOR, node::status, calls)) {
         node.supervise();
       }
     }

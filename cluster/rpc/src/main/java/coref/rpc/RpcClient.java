@@ -1,5 +1,7 @@
 package coref.rpc;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -29,12 +31,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Calls other nodes. A call may take as long as it needs, but fails soon after its peer falls
  * silent. The next call connects anew.
+ *
+ * <p>A handshake outlasts the calls that began it, and gets twice as long after each that has timed
+ * out. A peer that is short of CPU would finish none, if every caller kept beginning another.
  */
 public final class RpcClient {
   private static final Logger LOG = LoggerFactory.getLogger(RpcClient.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int PING_AT_TICK = 4;
   private static final int CONNECT_MILLIS = 2000;
+  private static final long FIRST_HANDSHAKE_MILLIS = 4_000;
+  private static final long MAX_HANDSHAKE_MILLIS = 32_000;
 
   /** Where a peer listens. */
   public record PeerAddress(String host, int port) {}
@@ -43,8 +50,12 @@ public final class RpcClient {
   private final ClusterSecret secret;
   private final NetClient client;
   private final long maxSilentTicks;
+  private final long firstHandshakeMillis;
   private final RateLimiter warnings = RateLimiter.create(1 / 60.0);
   private final Map<PeerAddress, PeerSession> connections = new HashMap<>();
+
+  /** How long the next handshake may take, for the peers whose last one has timed out. */
+  private final Map<PeerAddress, Long> slowPeers = new HashMap<>();
 
   /** They share one timer, since one for each would wake the loop again for nearly every call. */
   private final Set<PeerSession> dueForTick = new LinkedHashSet<>();
@@ -58,6 +69,8 @@ public final class RpcClient {
     this.loop = loop;
     this.secret = node.secret();
     maxSilentTicks = maxSilence.dividedBy(TICK);
+    firstHandshakeMillis =
+        Math.max(FIRST_HANDSHAKE_MILLIS * node.timeoutFactor(), maxSilence.toMillis());
     NetClientOptions options =
         new NetClientOptions().setConnectTimeout(CONNECT_MILLIS * node.timeoutFactor());
     options.setIdleTimeout((int) maxIdle.toSeconds());
@@ -65,6 +78,9 @@ public final class RpcClient {
     if (tls.isPresent()) {
       options.setSsl(true).setHostnameVerificationAlgorithm("");
       options.setSslEngineOptions(RpcConnection.tlsEngine());
+      // It only closes what a session has abandoned.
+      options.setSslHandshakeTimeout(Math.max(firstHandshakeMillis, MAX_HANDSHAKE_MILLIS) + 1_000);
+      options.setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS);
       options.setTrustOptions(TrustOptions.wrap(tls.get().trustManagers()));
     }
     client = loop.vertx().createNetClient(options);
@@ -101,6 +117,7 @@ public final class RpcClient {
     private final Map<Integer, CompletableFuture<byte[]>> unanswered = new HashMap<>();
     private final List<Frame> unsent = new ArrayList<>();
     private boolean opened;
+    private long handshakeTimer;
     private NetSocket socket;
     private RpcConnection trusted;
     private int lastId;
@@ -115,8 +132,15 @@ public final class RpcClient {
     void open() {
       if (!opened) {
         opened = true;
+        long millis = Objects.requireNonNullElse(slowPeers.remove(peer), firstHandshakeMillis);
+        handshakeTimer = loop.vertx().setTimer(millis, late -> abandonHandshake(millis));
         client.connect(peer.port, peer.host).onComplete(this::greet, this::failToConnect);
       }
+    }
+
+    private void abandonHandshake(long millis) {
+      slowPeers.put(peer, Math.max(millis, Math.min(2 * millis, MAX_HANDSHAKE_MILLIS)));
+      fail("is silent");
     }
 
     private void failToConnect(Throwable failure) {
@@ -152,6 +176,7 @@ public final class RpcClient {
           peer.host + ":" + peer.port,
           () -> {
             silence = 0;
+            loop.vertx().cancelTimer(handshakeTimer);
             trusted = rpcConnection;
             rpcConnection.onBytes(() -> silence = 0);
             rpcConnection.receive(this::received);
@@ -191,7 +216,12 @@ public final class RpcClient {
         return;
       }
       if (++silence >= maxSilentTicks) {
-        fail("is silent");
+        if (trusted == null) {
+          silence = 0;
+          failCalls("is silent");
+        } else {
+          fail("is silent");
+        }
         return;
       }
       if (silence == PING_AT_TICK) {
@@ -202,12 +232,20 @@ public final class RpcClient {
 
     private void fail(String how) {
       if (connections.remove(peer, this)) {
+        loop.vertx().cancelTimer(handshakeTimer);
         if (socket != null) {
           socket.close();
         }
-        unanswered.values().forEach(reply -> reply.completeExceptionally(failure(how)));
-        unanswered.clear();
+        failCalls(how);
       }
+    }
+
+    /** A caller that hears of its failure may call again at once. */
+    private void failCalls(String how) {
+      List<CompletableFuture<byte[]>> failed = List.copyOf(unanswered.values());
+      unanswered.clear();
+      unsent.clear();
+      failed.forEach(reply -> reply.completeExceptionally(failure(how)));
     }
 
     private IOException failure(String how) {

@@ -13,6 +13,8 @@ public enum RpcMethod {
   RECORD_POSITION(13),
   /** To a supervisor or a voter: see {@link StatusServer}. */
   STATUS(4),
+  /** To the node's own supervisor, with the address of a voter whose status is wanted. */
+  STATUS_OF_VOTER(85),
   /** To a voter, for how far its disk has come. */
   VOTER_DISK(9),
   /** To a voter: which value does its register hold? */

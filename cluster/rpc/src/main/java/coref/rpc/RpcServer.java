@@ -32,18 +32,20 @@ public final class RpcServer {
   private final EventLoop loop;
   private final ClusterSecret secret;
   private final RpcHandler service;
+  private final long handshakeMillis;
   private final NetServerOptions options = new NetServerOptions().setIdleTimeout(IDLE_SECONDS);
 
   public RpcServer(EventLoop loop, NodeConfig node, RpcHandler service) throws IOException {
     this.loop = loop;
     this.secret = node.secret();
     this.service = service;
+    this.handshakeMillis = HANDSHAKE_MILLIS * node.timeoutFactor();
     Optional<NodeTls> tls = NodeTls.of(node);
     if (tls.isPresent()) {
       options.setSsl(true).setSslEngineOptions(RpcConnection.tlsEngine());
       options.setEnabledSecureTransportProtocols(Set.of("TLSv1.3"));
       options.setKeyCertOptions(KeyCertOptions.wrap(tls.get().keyManagers()));
-      options.setSslHandshakeTimeout(HANDSHAKE_MILLIS).setSslHandshakeTimeoutUnit(MILLISECONDS);
+      options.setSslHandshakeTimeout(handshakeMillis).setSslHandshakeTimeoutUnit(MILLISECONDS);
     }
   }
 
@@ -61,7 +63,7 @@ public final class RpcServer {
   }
 
   private void accept(NetSocket socket, String host) {
-    long timer = loop.vertx().setTimer(HANDSHAKE_MILLIS, late -> socket.close());
+    long timer = loop.vertx().setTimer(handshakeMillis, late -> socket.close());
     RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
     rpcConnection.handshakeAsServer(
         host + ":" + socket.localAddress().port(),

@@ -1,5 +1,7 @@
 package coref.rpc;
 
+import java.util.function.Function;
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.primitives.Bytes;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public final class StatusClient {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
 
-  /** Every process of every node asks the five voters, but most ask seldom. */
+  /** Most callers ask seldom. */
   private static final Duration MAX_IDLE = Duration.ofSeconds(5);
 
   /** A query that finds its relay or a voter late has no time for a handshake with the next. */
@@ -30,15 +32,36 @@ public final class StatusClient {
   private static final EventLoop LOOP = new EventLoop();
   private static final Map<NodeConfig, StatusClient> BY_NODE = new HashMap<>();
 
+  private static volatile boolean inVoter;
+
   private final NodeConfig self;
   private final RpcClient client;
+  private final RpcClient voterClient;
   private final RpcClient registerClient;
   private volatile String cluster = "";
 
   private StatusClient(NodeConfig node) throws IOException {
     self = node;
     client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
+    voterClient = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE.multipliedBy(node.timeoutFactor()));
     registerClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_REGISTER_IDLE);
+  }
+
+  /**
+   * Declares this process a voter. It then calls other voters at {@link NodePort#VOTER_PEERS}, and
+   * so never queues behind the rest of the cluster.
+   */
+  public static void runInVoter() {
+    inVoter = true;
+  }
+
+  public static boolean isInVoter() {
+    return inVoter;
+  }
+
+  private static PeerAddress peer(NodeAddress node, NodePort port) {
+    boolean betweenVoters = inVoter && port == NodePort.VOTER_STATUS;
+    return new PeerAddress(node.host(), node.port(betweenVoters ? NodePort.VOTER_PEERS : port));
   }
 
   /** The thread on which all answers arrive. */
@@ -60,8 +83,7 @@ public final class StatusClient {
 
   /** Whether any {@link RpcServer} answers at that port. */
   public boolean ping(NodeAddress node, NodePort port) {
-    return client
-        .call(new PeerAddress(node.host(), node.port(port)), RpcMethod.PING, new byte[0])
+    return call(node, port, RpcMethod.PING, new byte[0])
         .handle((answer, failure) -> failure == null)
         .join();
   }
@@ -69,8 +91,14 @@ public final class StatusClient {
   /** The status of each node that answers. They are asked at once. */
   public <T> Map<NodeAddress, T> askAll(
       Collection<NodeAddress> nodes, NodePort port, Class<T> type) {
+    return askAll(nodes, node -> askAsync(node, port, type));
+  }
+
+  /** The same, by another way to ask. */
+  public static <T> Map<NodeAddress, T> askAll(
+      Collection<NodeAddress> nodes, Function<NodeAddress, CompletableFuture<Optional<T>>> ask) {
     Map<NodeAddress, CompletableFuture<Optional<T>>> asked = new HashMap<>();
-    nodes.forEach(node -> asked.put(node, askAsync(node, port, type)));
+    nodes.forEach(node -> asked.put(node, ask.apply(node)));
     Map<NodeAddress, T> answers = new HashMap<>();
     asked.forEach((node, answer) -> answer.join().ifPresent(status -> answers.put(node, status)));
     return answers;
@@ -94,7 +122,17 @@ public final class StatusClient {
   /** Another call than for the status. */
   public CompletableFuture<byte[]> call(
       NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
-    return client.call(new PeerAddress(node.host(), node.port(port)), method, payload);
+    RpcClient caller = port == NodePort.VOTER_STATUS ? voterClient : client;
+    return caller.call(peer(node, port), method, payload);
+  }
+
+  /** Has this node's supervisor ask. Unlike {@link #askAsync}, it fails if that one is silent. */
+  public <T> CompletableFuture<Optional<T>> askThroughSupervisor(NodeAddress voter, Class<T> type) {
+    ObjectReader reader = JSON.readerFor(type);
+    byte[] address = voter.toString().getBytes(StandardCharsets.UTF_8);
+    return registerClient
+        .call(peer(self.address(), NodePort.SUPERVISOR), RpcMethod.STATUS_OF_VOTER, address)
+        .thenApply(json -> parse(reader, json));
   }
 
   /**
@@ -103,8 +141,7 @@ public final class StatusClient {
    */
   public CompletableFuture<byte[]> callRegister(
       NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
-    return registerClient.call(
-        new PeerAddress(node.host(), node.port(port)), method, inCluster(payload));
+    return registerClient.call(peer(node, port), method, inCluster(payload));
   }
 
   /** The payload as a handler takes it that {@link StatusServer#forOwnCluster} guards. */

@@ -36,8 +36,9 @@ public final class StatusServer implements AutoCloseable {
     RpcServer.RpcHandler all =
         (call, payload) ->
             call == RpcMethod.STATUS ? toJson(status.get()) : others.answer(call, payload);
+    boolean isVoter = port == NodePort.VOTER_STATUS || port == NodePort.VOTER_PEERS;
     try {
-      new RpcServer(loop, node, port == NodePort.VOTER_STATUS ? forOwnCluster(node, all) : all)
+      new RpcServer(loop, node, isVoter ? forOwnCluster(node, all) : all)
           .listen(node.address().socket(port));
     } catch (IOException e) {
       loop.close();

@@ -1,5 +1,6 @@
 package coref.coordination.register;
 
+import coref.coordination.zookeeper.VoterBackOff;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -39,10 +40,12 @@ public final class RpcRegisters implements RegisterTransport {
   private final EventLoop loop = StatusClient.loop();
   private final StatusClient client;
   private final NodeAddress self;
+  private final VoterBackOff backOff;
 
   private RpcRegisters(NodeConfig node) throws IOException {
     this.client = StatusClient.of(node);
     this.self = node.address();
+    this.backOff = new VoterBackOff(node);
   }
 
   public static RegisterReader reader(NodeConfig node) throws IOException {
@@ -135,9 +138,13 @@ public final class RpcRegisters implements RegisterTransport {
   @Override
   public CompletableFuture<Version> ask(
       NodeAddress voter, boolean reload, List<NodeAddress> ahead) {
+    if (!reload && !backOff.mayAsk(voter)) {
+      return CompletableFuture.failedFuture(new IOException(voter + " has just failed to answer"));
+    }
     ByteWriter out = new ByteWriter().varint(reload ? 1 : 0);
     ahead.forEach(other -> out.string(other.toString()));
     return call(voter, RpcMethod.REGISTER_VERSION, out)
+        .whenComplete((in, failure) -> backOff.note(voter, failure == null))
         .thenApply(in -> new Version(in.varint(), HashCode.fromBytes(in.bytes())));
   }
 

@@ -142,11 +142,28 @@ public final class ClusterDiscovery {
     }
   }
 
+  /**
+   * For a node that is out of touch. In a large cluster all of them would keep the seeds busy with
+   * handshakes, so each asks a single one, unless the voters that it knows seem to be gone.
+   */
+  void askPeersWhileWaiting() throws IOException {
+    boolean hearsVoters =
+        ensemble.voters().stream().filter(SharedVoterStatus.of(node)::hasHeard).count()
+            >= ensemble.quorum();
+    askPeers(node.timeoutFactor() > 1 && hearsVoters && !isVoter() ? 1 : Integer.MAX_VALUE);
+  }
+
   void askPeers() throws IOException {
+    askPeers(Integer.MAX_VALUE);
+  }
+
+  private void askPeers(int most) throws IOException {
     Set<NodeAddress> peers = new HashSet<>(introduced);
     introduced.removeAll(peers);
-    peers.addAll(someSeeds());
-    peers.addAll(ensemble.voters());
+    List<NodeAddress> known = new ArrayList<>(someSeeds());
+    known.addAll(ensemble.voters());
+    Collections.shuffle(known);
+    known.stream().limit(most).forEach(peers::add);
     Map<NodeAddress, NodeStatus> heard = ask(peers);
     if (cluster.isEmpty()) {
       Optional<String> chosen = chooseCluster(heard);

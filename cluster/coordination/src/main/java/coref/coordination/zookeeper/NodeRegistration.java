@@ -147,7 +147,7 @@ public final class NodeRegistration implements AutoCloseable {
         disconnectedChecks = checks;
         // Seldom in a large cluster: all would ask the voters' nodes, in the middle of an election.
         if (checks % (node.timeoutFactor() * node.timeoutFactor()) == 0) {
-          discovery.askPeers();
+          discovery.askPeersWhileWaiting();
         }
       }
     } catch (IOException | RuntimeException e) {

@@ -1,5 +1,6 @@
 package coref.coordination.zookeeper;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.config.NodeAddress;
@@ -35,7 +36,7 @@ final class ServingVoterProvider implements HostProvider {
   private static final long[] HEDGE_DELAY_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
 
   /**
-   * When the leader is lost, all sessions ask at once, on the ports that the election needs too. So
+   * When the leader is lost, all sessions ask at once, and then connect at once. So
    * those of a large cluster pause this long between their questions, for each step of its timeout
    * factor.
    */
@@ -44,7 +45,7 @@ final class ServingVoterProvider implements HostProvider {
   private static final InetSocketAddress NOWHERE = new InetSocketAddress("localhost", 1);
 
   private final NodeConfig node;
-  private final StatusClient statuses;
+  private final SharedVoterStatus statuses;
   private final IntPredicate places;
   private VoterEnsemble ensemble;
   private boolean connectedBefore;
@@ -55,19 +56,26 @@ final class ServingVoterProvider implements HostProvider {
   /** Uses only the voters at these places of their list. */
   ServingVoterProvider(NodeConfig node, IntPredicate places) throws IOException {
     this.node = node;
-    this.statuses = StatusClient.of(node);
+    this.statuses = SharedVoterStatus.of(node);
     this.places = places;
     this.ensemble = VoterEnsemble.known(node);
   }
 
-  /** If none serves, it returns any after a while, since the session notices nothing meanwhile. */
+  /**
+   * If none serves, it returns after a while all the same, since the session notices nothing
+   * meanwhile. It then names no voter, whom each attempt would cost a handshake.
+   */
   @Override
   public InetSocketAddress next(long spinDelay) {
+    return findServing().orElse(NOWHERE);
+  }
+
+  /** Asks for a few seconds at most. */
+  Optional<InetSocketAddress> findServing() {
     List<NodeAddress> voters = candidates();
     BlockingQueue<NodeAddress> serving = new LinkedBlockingQueue<>();
-    AtomicBoolean ofThePast = new AtomicBoolean();
     long version = ensemble.version();
-    long pause = PAUSE_MILLIS * (node.timeoutFactor() - 1);
+    long pause = StatusClient.isInVoter() ? 0 : PAUSE_MILLIS * (node.timeoutFactor() - 1);
     try {
       if (connectedBefore) {
         MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(pause + 1));
@@ -78,29 +86,23 @@ final class ServingVoterProvider implements HostProvider {
         NodeAddress voter = voters.get(asked % voters.size());
         var unused =
             statuses
-                .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
+                .ask(voter)
                 .thenAccept(
-                    status -> {
-                      if (status.filter(VoterStatus::serving).isEmpty()) {
-                        return;
-                      }
-                      if (status.get().ensemble().version() >= version) {
-                        serving.add(voter);
-                      } else {
-                        ofThePast.set(true);
-                      }
-                    });
+                    status ->
+                        status
+                            .filter(it -> it.serving() && it.ensemble().version() >= version)
+                            .ifPresent(it -> serving.add(voter)));
         NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);
         if (found != null) {
           tried.remove(found);
           tried.add(found);
-          return found.socket(NodePort.VOTER_CLIENT);
+          return Optional.of(found.socket(NodePort.VOTER_CLIENT));
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return ofThePast.get() ? NOWHERE : voters.get(voters.size() - 1).socket(NodePort.VOTER_CLIENT);
+    return Optional.empty();
   }
 
   private List<NodeAddress> candidates() {

@@ -1,5 +1,8 @@
 package coref.coordination.zookeeper;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.function.Function;
 import coref.config.NodeAddress;
 import coref.config.NodePort;
 import coref.rpc.StatusClient;
@@ -76,8 +79,14 @@ public record VoterStatus(
   /** Those that answer, joining ones too, under the ids that the ensemble gives them. */
   public static Map<NodeAddress, VoterStatus> askAll(
       VoterEnsemble ensemble, StatusClient statuses) {
-    Map<NodeAddress, VoterStatus> answers =
-        statuses.askAll(ensemble.all().values(), NodePort.VOTER_STATUS, VoterStatus.class);
+    return askAll(
+        ensemble, voter -> statuses.askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class));
+  }
+
+  /** The same, by another way to ask. */
+  public static Map<NodeAddress, VoterStatus> askAll(
+      VoterEnsemble ensemble, Function<NodeAddress, CompletableFuture<Optional<VoterStatus>>> ask) {
+    Map<NodeAddress, VoterStatus> answers = StatusClient.askAll(ensemble.all().values(), ask);
     answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.all().get(a.getValue().id())));
     return answers;
   }

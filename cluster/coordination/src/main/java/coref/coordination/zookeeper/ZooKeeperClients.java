@@ -1,5 +1,6 @@
 package coref.coordination.zookeeper;
 
+import java.util.Optional;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -34,6 +35,7 @@ public final class ZooKeeperClients {
   private static final int SHORT_SESSION_MILLIS = 3_000;
   private static final int CONNECT_MILLIS = 2_000;
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SERVING_VOTER_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_AFTER = Duration.ofMillis(20);
 
   /** Sessions get their voters from {@link ServingVoterProvider}. */
@@ -98,11 +100,22 @@ public final class ZooKeeperClients {
 
   /**
    * The host and port of a voter, for a library that makes its own client. From this call on, every
-   * ZooKeeper client of this JVM uses the cluster's secret and TLS.
+   * ZooKeeper client of this JVM uses the cluster's secret and TLS. Such a client would knock at
+   * any voter once a second, so this waits for one that serves, and fails if none does.
    */
   public static String servingVoter(NodeConfig node) throws IOException {
     ZooKeeperSecurity.installForClients(node);
-    InetSocketAddress voter = new ServingVoterProvider(node, any -> true).next(0);
+    ServingVoterProvider voters = new ServingVoterProvider(node, any -> true);
+    InetSocketAddress voter =
+        callRepeatable(
+            SERVING_VOTER_TIMEOUT,
+            () -> {
+              Optional<InetSocketAddress> found = voters.findServing();
+              if (Thread.interrupted()) {
+                throw new InterruptedException();
+              }
+              return found.orElseThrow(KeeperException.ConnectionLossException::new);
+            });
     return voter.getHostString() + ":" + voter.getPort();
   }
 

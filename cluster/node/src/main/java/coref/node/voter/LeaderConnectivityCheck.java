@@ -87,7 +87,7 @@ final class LeaderConnectivityCheck {
   /** Whether the node's machine accepts or refuses a connection at the first attempt. */
   private static boolean isReachable(NodeAddress voter) {
     try (Socket socket = new Socket()) {
-      socket.connect(voter.socket(NodePort.VOTER_STATUS), PROBE_TIMEOUT_MILLIS);
+      socket.connect(voter.socket(NodePort.VOTER_PEERS), PROBE_TIMEOUT_MILLIS);
       return true;
     } catch (IOException e) {
       return !(e instanceof SocketTimeoutException);

@@ -103,6 +103,7 @@ public final class VoterMain {
 
   public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    StatusClient.runInVoter();
     PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
     ZooKeeperSecurity.installForVoter(node);
     // The peer reads this when it is made, which is before the settings are.
@@ -128,9 +129,8 @@ public final class VoterMain {
     repeat(chores, this::spendLostVoters, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
-    try (StatusServer unused =
-        new StatusServer(
-            node, NodePort.VOTER_STATUS, () -> peer.status().orElse(null), this::answer)) {
+    try (StatusServer forVoters = listen(NodePort.VOTER_PEERS);
+        StatusServer forOthers = listen(NodePort.VOTER_STATUS)) {
       peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
       resetIfSafe(known, e);
@@ -138,6 +138,11 @@ public final class VoterMain {
     } finally {
       chores.shutdownNow();
     }
+  }
+
+  /** Each port has its own thread. */
+  private StatusServer listen(NodePort port) throws IOException {
+    return new StatusServer(node, port, () -> peer.status().orElse(null), this::answer);
   }
 
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {

@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import coref.coordination.zookeeper.SharedVoterStatus;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -254,17 +255,17 @@ public final class ClusterStorage implements Storage {
               + " or mend the network. Only if the cluster is new, run `coref cluster found`.");
     }
     VoterEnsemble ensemble = VoterEnsemble.known(node);
-    StatusClient statuses = StatusClient.of(node);
-    var supervisors =
-        CompletableFuture.supplyAsync(
-            () -> statuses.askAll(ensemble.voters(), NodePort.SUPERVISOR, NodeStatus.class));
-    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, statuses);
+    Map<NodeAddress, VoterStatus> heard =
+        VoterStatus.askAll(ensemble, SharedVoterStatus.of(node)::ask);
     long serving = heard.values().stream().filter(VoterStatus::serving).count();
     if (serving > 0) {
       return serving < NodeConfig.REPLICATION_FACTOR ? stagedEpochOutage() : Optional.empty();
     }
     // A node on an empty folder starts its voter only once the others are up.
-    Map<NodeAddress, NodeStatus> up = supervisors.join();
+    List<NodeAddress> unheard =
+        ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
+    Map<NodeAddress, NodeStatus> up =
+        StatusClient.of(node).askAll(unheard, NodePort.SUPERVISOR, NodeStatus.class);
     Set<NodeAddress> lost = LostVoters.inForce(node);
     // Voters that have restarted also wait for a newcomer, until it is declared lost.
     List<NodeAddress> silent =
