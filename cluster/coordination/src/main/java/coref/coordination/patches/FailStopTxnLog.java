@@ -1,9 +1,11 @@
 package coref.coordination.patches;
 
+import coref.common.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,8 +60,19 @@ final class FailStopTxnLog extends FileTxnSnapLog {
 
   FailStopTxnLog(File dir) throws IOException {
     super(dir, dir);
+    deleteUnfinishedSnapshots();
     files = new RecoveryFiles(getSnapDir().toPath());
     termStart = TermStart.in(getSnapDir().toPath());
+  }
+
+  /**
+   * ZooKeeper would load one that is whole, although it may never have been synced. Nothing was
+   * acknowledged on its word, and the files that it would have replaced are still there.
+   */
+  private void deleteUnfinishedSnapshots() throws IOException {
+    for (String name : DurableFiles.names(getSnapDir().toPath(), "snapshot\\.\\p{XDigit}+\\.tmp")) {
+      Files.delete(getSnapDir().toPath().resolve(name));
+    }
   }
 
   RecoveryFiles files() {

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -33,6 +34,17 @@ final class FailStopTxnLogTest {
   void aLogIsReplayedAcrossLeaders() throws IOException {
     write(0, 0x1_00000001L, 0x1_00000002L, 0x3_00000001L, 0x3_00000002L);
     assertThat(replay()).isEqualTo(0x3_00000002L);
+  }
+
+  /** The power may fail at any byte of it, and before or after it gets its name. */
+  @Test
+  void aSnapshotThatWasBeingWrittenLosesNothing() throws IOException {
+    write(0, 0x1_00000001L, 0x1_00000002L);
+    byte[] whole = Files.readAllBytes(data().resolve("snapshot.0"));
+    for (int length = 0; length <= whole.length; length++) {
+      Files.write(data().resolve("snapshot.100000001.tmp"), Arrays.copyOf(whole, length));
+      assertThat(replay()).as("with %d bytes", length).isEqualTo(0x1_00000002L);
+    }
   }
 
   @Test
