@@ -1,6 +1,5 @@
 package coref.coordination.register;
 
-import coref.coordination.zookeeper.VoterBackOff;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,6 +10,7 @@ import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.coordination.register.RegisterValue.Version;
+import coref.coordination.zookeeper.VoterBackOff;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;

@@ -19,7 +19,7 @@ public final class FailureDetector<T> {
   /** Those of the absent that every call for at least the limit has named. */
   public Set<T> timedOut(Collection<T> absent) {
     long now = System.nanoTime();
-    sinceNanos.keySet().retainAll(absent);
+    sinceNanos.keySet().retainAll(Set.copyOf(absent));
     return absent.stream()
         .filter(one -> now - sinceNanos.computeIfAbsent(one, first -> now) >= timeout.toNanos())
         .collect(Collectors.toSet());

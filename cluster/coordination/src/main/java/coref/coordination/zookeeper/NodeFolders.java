@@ -1,8 +1,5 @@
 package coref.coordination.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.Longs;
 import coref.config.NodeConfig;
 import coref.store.FolderIdentity;
 import java.io.IOException;
@@ -20,7 +17,7 @@ import org.apache.zookeeper.KeeperException;
 public record NodeFolders(NodeConfig node, CuratorFramework curator, MembershipCache members)
     implements FolderIdentity.Source {
   static byte[] znodeDataOf(NodeConfig node) throws IOException {
-    return Long.toString(identityOf(node)).getBytes(UTF_8);
+    return new LiveZnode(identityOf(node), node.cores(), node.memoryMb()).toBytes();
   }
 
   private static long identityOf(NodeConfig node) throws IOException {
@@ -47,7 +44,7 @@ public record NodeFolders(NodeConfig node, CuratorFramework curator, MembershipC
   private Optional<Long> publishedBy(ClusterMember member) throws Exception {
     try {
       byte[] data = curator.getData().forPath(MembershipCache.LIVE + "/" + member.znode());
-      return Optional.ofNullable(data).map(it -> Longs.tryParse(new String(it, UTF_8)));
+      return LiveZnode.parse(data).map(LiveZnode::folder);
     } catch (KeeperException.NoNodeException e) {
       return Optional.empty();
     }

@@ -35,7 +35,7 @@ public final class NodeRegistration implements AutoCloseable {
   private volatile boolean withdrawn;
   private volatile boolean serverDown;
   private boolean reportedDown;
-  private byte[] folderIdentity;
+  private byte[] liveData;
   private long registeredSession;
   private int connectedChecks;
   private volatile int disconnectedChecks;
@@ -52,7 +52,7 @@ public final class NodeRegistration implements AutoCloseable {
 
   /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
   public void start() throws IOException {
-    folderIdentity = NodeFolders.znodeDataOf(node);
+    liveData = NodeFolders.znodeDataOf(node);
     discovery.askPeers();
     var unused =
         Periodic.schedule(
@@ -183,7 +183,7 @@ public final class NodeRegistration implements AutoCloseable {
         curator
             .create()
             .withMode(CreateMode.EPHEMERAL)
-            .forPath(MembershipCache.LIVE + znode, folderIdentity);
+            .forPath(MembershipCache.LIVE + znode, liveData);
       }
       ZooKeeperClients.ensure(curator, MembershipCache.MEMBERS + znode);
       LostNodes.removeIf(

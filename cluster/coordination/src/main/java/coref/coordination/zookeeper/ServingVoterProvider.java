@@ -1,6 +1,5 @@
 package coref.coordination.zookeeper;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.config.NodeAddress;
@@ -14,10 +13,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.client.HostProvider;
@@ -36,9 +35,8 @@ final class ServingVoterProvider implements HostProvider {
   private static final long[] HEDGE_DELAY_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
 
   /**
-   * When the leader is lost, all sessions ask at once, and then connect at once. So
-   * those of a large cluster pause this long between their questions, for each step of its timeout
-   * factor.
+   * When the leader is lost, all sessions ask at once, and then connect at once. So those of a
+   * large cluster pause this long between their questions, for each step of its timeout factor.
    */
   private static final long PAUSE_MILLIS = 500;
 

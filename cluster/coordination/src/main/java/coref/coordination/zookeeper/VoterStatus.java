@@ -1,13 +1,13 @@
 package coref.coordination.zookeeper;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.function.Function;
 import coref.config.NodeAddress;
 import coref.config.NodePort;
 import coref.rpc.StatusClient;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What a voter tells a {@link StatusClient}.

@@ -1,7 +1,5 @@
 package coref.node.voter;
 
-import static java.util.Comparator.comparingLong;
-
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import coref.config.NodeAddress;
@@ -20,22 +18,21 @@ import coref.rpc.StatusClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.admin.ZooKeeperAdmin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps five voters, spread over the zones, and forgets members that are gone. It acts only beside
- * ZooKeeper's leader, and each change names the version that it replaces, so under a deposed leader
- * it changes no voter.
+ * Keeps five voters, by the {@link VoterChoice}, and forgets members that are gone. It acts only
+ * beside ZooKeeper's leader, and each change names the version that it replaces, so under a deposed
+ * leader it changes no voter.
  */
 final class EnsembleReconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
@@ -50,11 +47,14 @@ final class EnsembleReconfigurer {
   private final FailureDetector<ClusterMember> downMembers;
   private final RateLimiter warnings = RateLimiter.create(1.0 / 30);
 
+  private final VoterCandidates candidates;
+  private CuratorFramework curator;
   private MembershipCache membership;
 
   EnsembleReconfigurer(NodeConfig node, RecoveringQuorumPeer peer) {
     this.node = node;
     this.peer = peer;
+    this.candidates = new VoterCandidates(node.seeds());
     this.silentVoters = new FailureDetector<>(node.lostAfter());
     this.downMembers = new FailureDetector<>(node.lostAfter());
   }
@@ -65,10 +65,12 @@ final class EnsembleReconfigurer {
         silentVoters.reset();
         silentObservers.reset();
         downMembers.reset();
+        candidates.reset();
         return;
       }
       if (membership == null) {
-        membership = new MembershipCache(ZooKeeperClients.connect(node));
+        curator = ZooKeeperClients.connect(node);
+        membership = new MembershipCache(curator);
       }
       ClusterMembers members = membership.get();
       removeLostMembers(members);
@@ -92,9 +94,12 @@ final class EnsembleReconfigurer {
     heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
     Set<NodeAddress> lost = new HashSet<>();
     lost.addAll(silentVoters.timedOut(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));
-    lost.addAll(
+    Set<NodeAddress> stuck =
         silentObservers.timedOut(
-            Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
+            Sets.difference(Set.copyOf(now.joining().values()), heard.keySet()));
+    lost.addAll(stuck);
+    candidates.noteFailed(stuck);
+    VoterChoice choice = candidates.choice(curator, members);
     Set<NodeAddress> awaited = awaited(now, heard.keySet(), LostVoters.inForce(node));
     if (!awaited.isEmpty()) {
       if (lost.containsAll(awaited) && warnings.tryAcquire()) {
@@ -102,7 +107,7 @@ final class EnsembleReconfigurer {
       }
       return;
     }
-    VoterEnsemble next = next(now, node.address(), members, heard.keySet(), lost);
+    VoterEnsemble next = next(now, node.address(), members, choice, heard.keySet(), lost);
     if (!next.voters().contains(node.address())) {
       // The registers answer during an election, but not between accepting a list and loading it.
       // A leader that removed itself would put an election between those two.
@@ -146,21 +151,20 @@ final class EnsembleReconfigurer {
       VoterEnsemble now,
       NodeAddress leader,
       ClusterMembers members,
+      VoterChoice choice,
       Set<NodeAddress> serving,
       Set<NodeAddress> lost) {
     List<NodeAddress> available = members.available().stream().map(ClusterMember::address).toList();
     List<NodeAddress> spares = new ArrayList<>(available);
     spares.removeAll(now.voters());
-    Map<NodeAddress, String> zones = members.zones();
-    Optional<NodeAddress> leaving =
-        leaving(now, members, lost)
-            .or(
-                () ->
-                    surplus(now, leader, spares, zones)
-                        .filter(voter -> serving.containsAll(now.voters())));
-    boolean vacancy = leaving.isPresent() || now.size() < VoterEnsemble.VOTERS;
-
     Optional<NodeAddress> newcomer = now.joining().values().stream().findAny();
+    Optional<NodeAddress> lostOrDraining = leaving(now, members, lost);
+    Optional<VoterChoice.Move> move =
+        lostOrDraining.isEmpty() && serving.containsAll(now.voters())
+            ? choice.improvement(now, leader, newcomer.map(List::of).orElse(spares))
+            : Optional.empty();
+    Optional<NodeAddress> leaving = lostOrDraining.or(() -> move.map(VoterChoice.Move::from));
+    boolean vacancy = leaving.isPresent() || now.size() < VoterEnsemble.VOTERS;
     if (newcomer.isPresent()) {
       if (!vacancy || !spares.contains(newcomer.get()) || lost.contains(newcomer.get())) {
         return now.without(newcomer.get());
@@ -169,11 +173,9 @@ final class EnsembleReconfigurer {
       return serving.contains(newcomer.get()) ? ifSafe(now, promoted, serving) : now;
     }
     if (vacancy && !spares.isEmpty()) {
-      // At random, so that a spare whose voter cannot start is not chosen again and again.
-      Collections.shuffle(spares);
       VoterEnsemble staying = leaving.map(now::without).orElse(now);
       return now.joinedBy(
-          Collections.min(spares, comparingLong(spare -> votersInZoneOf(spare, staying, zones))));
+          move.map(VoterChoice.Move::to).orElseGet(() -> choice.newcomer(staying, spares)));
     }
     // Without a spare, a node that is up would only be chosen again.
     return leaving
@@ -187,36 +189,6 @@ final class EnsembleReconfigurer {
     Stream<NodeAddress> draining =
         members.all().stream().filter(ClusterMember::draining).map(ClusterMember::address);
     return Stream.concat(lost.stream(), draining).filter(now.voters()::contains).findFirst();
-  }
-
-  /**
-   * A voter whose zone has two more than that of a spare. Five voters in three zones thus end as
-   * two, two and one, and the loss of any zone leaves a quorum. It is never the leader, whose
-   * leaving would cost an election.
-   */
-  private static Optional<NodeAddress> surplus(
-      VoterEnsemble now,
-      NodeAddress leader,
-      List<NodeAddress> spares,
-      Map<NodeAddress, String> zones) {
-    long fewest =
-        spares.stream()
-            .mapToLong(spare -> votersInZoneOf(spare, now, zones))
-            .min()
-            .orElse(now.size());
-    return now.voters().stream()
-        .filter(voter -> !voter.equals(leader) && votersInZoneOf(voter, now, zones) >= fewest + 2)
-        .max(comparingLong(voter -> votersInZoneOf(voter, now, zones)))
-        .filter(
-            voter ->
-                now.size() == VoterEnsemble.VOTERS && zones.keySet().containsAll(now.voters()));
-  }
-
-  private static long votersInZoneOf(
-      NodeAddress node, VoterEnsemble ensemble, Map<NodeAddress, String> zones) {
-    return ensemble.voters().stream()
-        .filter(voter -> Objects.equals(zones.get(voter), zones.get(node)))
-        .count();
   }
 
   private static VoterEnsemble ifSafe(

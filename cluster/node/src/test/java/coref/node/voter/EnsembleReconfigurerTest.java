@@ -2,6 +2,7 @@ package coref.node.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.ClusterMembers;
@@ -23,6 +24,10 @@ class EnsembleReconfigurerTest {
   /** By the letter of the node. */
   private List<String> zones = Collections.nCopies(26, "");
 
+  private String large = "";
+  private String steady = "";
+  private String failed = "";
+
   private String next(String voters, String up, String draining, String silent, String lost) {
     List<ClusterMember> members =
         nodes(up).stream()
@@ -42,11 +47,17 @@ class EnsembleReconfigurerTest {
     }
     Set<NodeAddress> serving = new HashSet<>(now.all().values());
     serving.removeAll(nodes(silent));
+    ClusterMembers cluster = new ClusterMembers(members, now.voters());
+    Map<NodeAddress, VoterChoice.Rank> ranks =
+        Maps.toMap(
+            nodes(up), it -> VoterChoice.Rank.of(large.contains(it.host()) ? 4 : 1, 4096, false));
     VoterEnsemble next =
         EnsembleReconfigurer.next(
             now,
             nodes("a").get(0),
-            new ClusterMembers(members, now.voters()),
+            cluster,
+            new VoterChoice(
+                cluster.zones(), ranks, Set.copyOf(nodes(steady)), Set.copyOf(nodes(failed))),
             serving,
             Set.copyOf(nodes(lost)));
     assertThat(VoterEnsemble.parse(String.join("\n", next.servers()))).isEqualTo(next);
@@ -88,6 +99,27 @@ class EnsembleReconfigurerTest {
     for (int i = 0; i < 20; i++) {
       assertThat(next("abcde", "abcdfgh", "", "e", "e")).isEqualTo("abcde+h");
     }
+  }
+
+  @Test
+  void aVacancyGoesToTheLargestSpareAtOnceUnlessItsVoterHasFailed() {
+    large = "g";
+    assertThat(next("abcde", "abcdfgh", "", "e", "e")).isEqualTo("abcde+g");
+    failed = "gh";
+    assertThat(next("abcde", "abcdfgh", "", "e", "e")).isEqualTo("abcde+f");
+    assertThat(next("abcde", "abcdg", "", "e", "e")).isEqualTo("abcde+g");
+  }
+
+  @Test
+  void aLargerNodeTakesAVoteOnceItIsSteadyAndAllVotersServe() {
+    large = "bcdef";
+    assertThat(next("abcde", "abcdef", "", "", "")).isEqualTo("abcde");
+    assertThat(next("abcde+f", "abcdef", "", "", "")).as("under a new leader").isEqualTo("bcdef");
+    steady = "f";
+    assertThat(next("abcde", "abcdef", "", "", "")).isEqualTo("abcde+f");
+    assertThat(next("abcde", "abcdef", "", "e", "")).isEqualTo("abcde");
+    failed = "f";
+    assertThat(next("abcde", "abcdef", "", "", "")).isEqualTo("abcde");
   }
 
   @Test
