@@ -62,7 +62,8 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
     Executable attack =
         switch (port) {
           case HTTP -> this::readASnapshot;
-          case SHARD_SERVER, REPLICAS, WORKER, SUPERVISOR, VOTER_STATUS, VOTER_PEERS -> this::poseAsANode;
+          case SHARD_SERVER, REPLICAS, WORKER, SUPERVISOR, VOTER_STATUS, VOTER_PEERS ->
+              this::poseAsANode;
           case VOTER_CLIENT -> this::listZnodes;
           case VOTER_QUORUM -> this::poseAsAFollower;
           case VOTER_ELECTION -> this::joinAnElection;

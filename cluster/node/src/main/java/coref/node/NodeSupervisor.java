@@ -1,6 +1,5 @@
 package coref.node;
 
-import coref.coordination.zookeeper.SharedVoterStatus;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -24,6 +23,7 @@ import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ClusterDiscovery;
 import coref.coordination.zookeeper.NodeRegistration;
 import coref.coordination.zookeeper.NodeStatus;
+import coref.coordination.zookeeper.SharedVoterStatus;
 import coref.node.election.CandidateZnodes;
 import coref.node.election.DistributorProcesses;
 import coref.node.restart.SelfRestart;

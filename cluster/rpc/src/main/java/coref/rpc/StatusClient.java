@@ -1,7 +1,5 @@
 package coref.rpc;
 
-import java.util.function.Function;
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.primitives.Bytes;
@@ -11,12 +9,14 @@ import coref.config.NodeIdentity;
 import coref.config.NodePort;
 import coref.rpc.RpcClient.PeerAddress;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Asks {@link StatusServer}s. One that fails, or is silent for a second, has no status. */
 public final class StatusClient {
@@ -43,7 +43,8 @@ public final class StatusClient {
   private StatusClient(NodeConfig node) throws IOException {
     self = node;
     client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
-    voterClient = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE.multipliedBy(node.timeoutFactor()));
+    voterClient =
+        new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE.multipliedBy(node.timeoutFactor()));
     registerClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_REGISTER_IDLE);
   }
 

@@ -1,7 +1,6 @@
 package coref.replication.bookkeeper;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import coref.config.NodeAddress;
 import coref.config.NodePort;
@@ -11,14 +10,14 @@ import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.bookkeeper.naming.LedgerZnodes.LedgerConsumer;
+import coref.rpc.Survey;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -32,8 +31,6 @@ import org.apache.bookkeeper.versioning.Versioned;
 /** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
 public final class LedgerInventory {
   static final String REPAIRING_ZNODE = "/coref/refilling";
-
-  private static final long PING_MILLIS = 1_000;
 
   private final LedgerClient ledgers;
 
@@ -77,23 +74,19 @@ public final class LedgerInventory {
 
   /** The bookies that answer now. A dead one stays registered for some seconds. */
   public Set<BookieId> respondingBookies() throws IOException {
-    Set<BookieId> answered = ConcurrentHashMap.newKeySet();
-    List<CompletableFuture<?>> asked = new ArrayList<>();
-    for (BookieId bookie : bookiesUp()) {
-      CompletableFuture<Integer> answer = new CompletableFuture<>();
-      ledgers
-          .client()
-          .getClientCtx()
-          .getBookieClient()
-          .getBookieInfo(
-              bookie, /* requested= */ 0, (code, info, context) -> answer.complete(code), null);
-      asked.add(
-          answer
-              .completeOnTimeout(Code.TimeoutException, PING_MILLIS, MILLISECONDS)
-              .thenApply(code -> code == Code.OK && answered.add(bookie)));
-    }
-    LedgerClient.await(CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new)));
-    return answered;
+    Map<BookieId, Integer> codes = Survey.askAll(bookiesUp(), this::ping);
+    return new HashSet<>(Maps.filterValues(codes, code -> code == Code.OK).keySet());
+  }
+
+  private CompletableFuture<Integer> ping(BookieId bookie) {
+    CompletableFuture<Integer> answer = new CompletableFuture<>();
+    ledgers
+        .client()
+        .getClientCtx()
+        .getBookieClient()
+        .getBookieInfo(
+            bookie, /* requested= */ 0, (code, info, context) -> answer.complete(code), null);
+    return answer;
   }
 
   public void setRepairing(NodeAddress node, boolean refilling) throws IOException {

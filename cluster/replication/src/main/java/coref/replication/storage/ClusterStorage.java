@@ -1,6 +1,5 @@
 package coref.replication.storage;
 
-import coref.coordination.zookeeper.SharedVoterStatus;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -13,6 +12,7 @@ import coref.coordination.register.Relays;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.NodeStatus;
+import coref.coordination.zookeeper.SharedVoterStatus;
 import coref.coordination.zookeeper.TreeDigests;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;

@@ -8,24 +8,37 @@ import coref.config.NodePort;
 import coref.replication.replicas.FolderSummary;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaPlan;
+import coref.rpc.Survey;
 import java.io.IOException;
-import java.time.Duration;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What each node says that it lacks, added up. Nothing here grows with the number of files. */
 public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> answers) {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_WARNINGS_OF_A_DUTY = 3;
 
   static ReplicaCensus take(ReplicaPlan plan, ReplicaNetwork network, Predicate<NodeAddress> isUp)
       throws IOException {
     List<NodeAddress> asked = plan.addresses().stream().filter(isUp).toList();
-    return new ReplicaCensus(
-        plan, network.askAll(asked, TIMEOUT, node -> network.at(node).summary()));
+    return new ReplicaCensus(plan, Survey.askAll(asked, node -> askSummary(network, node)));
+  }
+
+  private static CompletableFuture<FolderSummary> askSummary(
+      ReplicaNetwork network, NodeAddress node) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return network.at(node).summary();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        network.threads());
   }
 
   /**

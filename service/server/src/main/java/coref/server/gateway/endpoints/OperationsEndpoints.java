@@ -29,6 +29,11 @@ import java.util.concurrent.CompletableFuture;
 /** What operators and their tools ask. */
 public final class OperationsEndpoints {
   private static final int TIMEOUT_SECONDS = 5;
+  private static final int SHARDS_PER_STATUS_SECOND = 32;
+
+  /** Less than clients wait. */
+  private static final int MAX_STATUS_SECONDS = 55;
+
   private static final int METRICS_TIMEOUT_SECONDS = 1;
   private static final int OUTAGE_TIMEOUT_SECONDS = 2;
 
@@ -100,8 +105,13 @@ public final class OperationsEndpoints {
             snapshot ->
                 blocking
                     .call(() -> status(snapshot, deployment.describe()))
-                    .orTimeout(TIMEOUT_SECONDS, SECONDS))
+                    .orTimeout(statusSeconds(snapshot.sharding().shards()), SECONDS))
         .exceptionallyCompose(this::explainOutage);
+  }
+
+  /** The status asks every node, and the first one of a gateway has to connect to each. */
+  static long statusSeconds(int shards) {
+    return Math.min(MAX_STATUS_SECONDS, TIMEOUT_SECONDS + shards / SHARDS_PER_STATUS_SECOND);
   }
 
   private CompletableFuture<ApiResponse> explainOutage(Throwable failure) {
