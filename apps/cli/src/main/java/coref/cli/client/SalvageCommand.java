@@ -3,6 +3,7 @@ package coref.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
@@ -12,12 +13,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Reader;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -173,10 +174,12 @@ public final class SalvageCommand implements Callable<Integer> {
   private void consent(CorefClient client, Set<String> gone, long seen)
       throws IOException, InterruptedException {
     try {
-      String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
-      client.request(
-          "/v1/salvage?nodes_are_gone=%s&gone=%s&after=%s&accept_lost_orders=%s"
-              .formatted(nodesAreGone, nodes, seen, withoutBackup || !backup.isEmpty()));
+      String path =
+          "/v1/salvage?nodes_are_gone=%s&after=%s&accept_lost_orders=%s"
+              .formatted(nodesAreGone, seen, withoutBackup || !backup.isEmpty());
+      byte[] body = new ObjectMapper().writeValueAsBytes(Map.of("gone", gone));
+      // A gateway that does not read the body then gives up no node.
+      CorefClient.confirm(client.post(path + "&gone=", body), "status", "requested");
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;

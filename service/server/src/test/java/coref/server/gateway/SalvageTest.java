@@ -169,6 +169,27 @@ class SalvageTest {
   }
 
   @Test
+  void aConsentNamesTwoThousandNodesInItsBodyAndCoversNoOther() throws Exception {
+    lose(0, segment -> false);
+    List<String> down =
+        IntStream.range(0, 2000).mapToObj("node-%d.east.example.com:7700"::formatted).toList();
+    var awaited = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, down);
+    fixture.files.pointer().progress().record(new DataLoss(newest.epoch(), List.of(awaited)));
+    String path = "/v1/salvage?nodes_are_gone=true&accept_lost_orders=true&gone=";
+
+    assertThatThrownBy(() -> fixture.client().post(path, naming(down.subList(1, 2000))))
+        .hasMessageContaining("409");
+    assertThatThrownBy(() -> fixture.client().post(path, "{\"gone\": \"all\"}"))
+        .hasMessageContaining("not a list");
+    assertThat(fixture.client().post(path, naming(down)).path("status").asText())
+        .isEqualTo("requested");
+  }
+
+  private static String naming(List<String> nodes) {
+    return "{\"gone\": [\"" + String.join("\", \"", nodes) + "\"]}";
+  }
+
+  @Test
   void aConsentThatHasNotSeenTheLastSalvageIsRefused() throws Exception {
     lose(0, segment -> false);
     var gone = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, List.of());

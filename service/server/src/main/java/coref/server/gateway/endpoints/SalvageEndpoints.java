@@ -1,6 +1,8 @@
 package coref.server.gateway.endpoints;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.common.BadInputException;
@@ -11,6 +13,7 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
@@ -31,13 +34,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** What is lost, the operator's consent to go on without it, and what that cost. */
 public final class SalvageEndpoints {
   private static final int TIMEOUT_SECONDS = 30;
-  private static final int MAX_ORDERS_BYTES = 1 << 20;
+  private static final int MAX_BODY_BYTES = 1 << 20;
 
   private static final String NEEDS_BACKUP =
       "A segment of the record is lost, and the audit trail may have lost its copies of old erasures and revocations. A salvage could undo those."
@@ -110,18 +115,36 @@ public final class SalvageEndpoints {
     // may bring back. Turn it on only if their disks are destroyed. No gain was measured. See
     // journal/lost-ledgers.md.
     boolean nodesAreGone = request.flag("nodes_are_gone");
-    return epochs.readLatest(snapshot -> call(() -> consent(request, snapshot, nodesAreGone)));
+    return uploads
+        .receiveSmall(request, MAX_BODY_BYTES)
+        .thenApply(body -> namedNodes(request, body))
+        .thenCompose(
+            named ->
+                epochs.readLatest(
+                    snapshot -> call(() -> consent(request, snapshot, nodesAreGone, named))));
   }
 
-  private ApiResponse consent(ApiRequest request, Manifest newest, boolean nodesAreGone)
+  /** The names of hundreds of nodes do not fit in a URL. An empty list names nobody. */
+  private static Optional<Set<String>> namedNodes(ApiRequest request, byte[] body) {
+    JsonNode listed =
+        new String(body, UTF_8).isBlank() ? null : ApiJson.parseObject(body).get("gone");
+    if (listed == null) {
+      return Optional.ofNullable(request.parameters().get("gone"))
+          .map(names -> Set.copyOf(List.of(names.split(",", -1))));
+    }
+    if (!listed.isArray() || !listed.valueStream().allMatch(JsonNode::isTextual)) {
+      throw new BadInputException("\"gone\" is not a list of nodes' addresses.");
+    }
+    return Optional.of(listed.valueStream().map(JsonNode::textValue).collect(toSet()));
+  }
+
+  private ApiResponse consent(
+      ApiRequest request, Manifest newest, boolean nodesAreGone, Optional<Set<String>> named)
       throws IOException {
     EpochPointer pointer = deployment.storage().pointer();
     DataLoss dataLoss = pointer.progress().dataLoss().ifCurrentAt(newest);
     List<String> gone = new ArrayList<>(nodesAreGone ? dataLoss.awaitedNodes() : List.of());
-    String named = request.parameters().get("gone"); // An empty list names nobody.
-    if (named != null) {
-      gone.retainAll(List.of(named.split(",", -1)));
-    }
+    named.ifPresent(gone::retainAll);
     DataLoss.SalvageConsent consent = new DataLoss.SalvageConsent(dataLoss.fingerprint(), gone);
     if (!dataLoss.needsSalvage()) {
       return nothingIsLost();
@@ -162,7 +185,7 @@ public final class SalvageEndpoints {
   /** Adds a backup's erasures and revocations to the orders that the salvage will carry out. */
   public CompletableFuture<ApiResponse> addOrders(ApiRequest request) {
     return uploads
-        .receiveSmall(request, MAX_ORDERS_BYTES)
+        .receiveSmall(request, MAX_BODY_BYTES)
         .thenCompose(
             body -> epochs.readLatest(snapshot -> call(() -> addOrders(request, snapshot, body))));
   }
