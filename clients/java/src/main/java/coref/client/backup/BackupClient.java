@@ -53,10 +53,15 @@ public record BackupClient(CorefClient client, Consumer<String> progress) {
         address = target.path("branch").asText();
       }
       if (target.hasNonNull("progress") && !target.path("progress").equals(seen)) {
+        JsonNode before = seen;
         seen = target.path("progress");
         changedAt = System.nanoTime();
         progress.accept(
-            "%s of %s bytes are done.".formatted(seen.path("bytes_done"), seen.path("bytes")));
+            seen.path("bytes_done").equals(before.path("bytes_done"))
+                ? "%s files of the target are listed, read or deleted."
+                    .formatted(seen.path("files_visited"))
+                : "%s of %s bytes are done."
+                    .formatted(seen.path("bytes_done"), seen.path("bytes")));
       }
     }
     throw new IOException("The backup makes no progress. The request stands; see `coref status`.");

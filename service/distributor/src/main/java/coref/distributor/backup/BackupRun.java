@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
 final class BackupRun {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
   private static final int PROGRESS_SECONDS = 2;
+  private static final int FILE_PROGRESS_SECONDS = 60;
   private static final int MAX_FINDINGS = 5;
 
   /**
@@ -74,6 +75,8 @@ final class BackupRun {
   private final List<String> findings = new ArrayList<>();
 
   private long checkedBytes;
+  private long filesVisited;
+  private BackupProgress reported = new BackupProgress(0, 0, 0);
   private long reportedAt = System.nanoTime();
 
   /** What this process has stored itself. */
@@ -96,7 +99,9 @@ final class BackupRun {
     this.storage = storage;
     this.source = source;
     this.held = held;
-    this.backup = backup;
+    this.backup =
+        new Backup(
+            backup.address(), backup.owner(), new ProgressTarget(backup.target(), this::noteFiles));
     this.writer = writer;
     this.target = target;
     this.deadline = deadline;
@@ -206,10 +211,27 @@ final class BackupRun {
     checkedBytes += bytes;
     supervisor.onProgress.run();
     if (System.nanoTime() - reportedAt >= SECONDS.toNanos(PROGRESS_SECONDS)) {
-      reportedAt = System.nanoTime();
       long done = uploads.finishedSegmentBytes() + checkedBytes;
-      change(it -> it.with(new BackupProgress(done, done)));
+      report(done, done);
     }
+  }
+
+  private void noteFiles(int files) {
+    filesVisited += files;
+    supervisor.onProgress.run();
+    if (System.nanoTime() - reportedAt >= SECONDS.toNanos(FILE_PROGRESS_SECONDS)) {
+      try {
+        report(reported.bytesDone(), reported.bytes());
+      } catch (IOException e) {
+        LOG.info("The backup's progress is not recorded: {}", e.toString());
+      }
+    }
+  }
+
+  private void report(long bytesDone, long bytes) throws IOException {
+    reportedAt = System.nanoTime();
+    reported = new BackupProgress(bytesDone, bytes, filesVisited);
+    change(it -> it.with(reported));
   }
 
   private void requireNoFindings(boolean givenUp) throws IOException {
@@ -388,7 +410,7 @@ final class BackupRun {
           tasks.get(PROGRESS_SECONDS, SECONDS);
           return;
         } catch (TimeoutException e) {
-          change(it -> it.with(new BackupProgress(uploads.finishedSegmentBytes(), segmentBytes)));
+          report(uploads.finishedSegmentBytes(), segmentBytes);
         }
       }
     } catch (ExecutionException e) {

@@ -41,7 +41,10 @@ final class HeldHistory implements BackupHolds {
    */
   private static final long MIN_HELD_MENTIONS = 1_000_000;
 
-  /** Each stream costs every cut a read, and every manifest a line. */
+  /**
+   * Each stream costs every cut a read, and every manifest a line. A cluster with more shards may
+   * have one for each, since each of its gateways can begin a stream at any time.
+   */
   private static final int MAX_HELD_STREAMS = 1024;
 
   /** With more positions of streams in all remembered cuts, every other cut is forgotten. */
@@ -146,13 +149,13 @@ final class HeldHistory implements BackupHolds {
     return oldest.cut();
   }
 
-  private static boolean isTooMuch(Cut since, Manifest published) {
+  static boolean isTooMuch(Cut since, Manifest published) {
     return published.cut().mentionsSince(since)
             > Math.max(MIN_HELD_MENTIONS, published.resolution().mentions() / 10)
         || published.cut().streams().keySet().stream()
                 .filter(stream -> !since.streams().containsKey(stream))
                 .count()
-            > MAX_HELD_STREAMS;
+            > Math.max(MAX_HELD_STREAMS, published.sharding().shards());
   }
 
   /** Remembers the cuts of the retained epochs from that one on, and forgets earlier ones. */

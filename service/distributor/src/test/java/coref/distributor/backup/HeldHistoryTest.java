@@ -14,6 +14,7 @@ import coref.store.snapshot.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,24 @@ class HeldHistoryTest {
   private static Manifest snapshot(long epoch, long mentions) {
     Cut cut = new Cut(new TreeMap<>(Map.of(0L, new Cut.StreamPosition(epoch, mentions))));
     return new Manifest(epoch, 0, cut, ResolutionState.EMPTY, List.of(List.of()), EpochReport.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 1024, false", "16, 1025, true", "8000, 4000, false", "8000, 8001, true"})
+  void aDayThroughEveryGatewayOfALargeClusterIsHeld(int shards, int streams, boolean isTooMuch) {
+    TreeMap<Long, Cut.StreamPosition> positions = new TreeMap<>();
+    for (long stream = 1; stream <= streams; stream++) {
+      positions.put(stream, new Cut.StreamPosition(1, 1));
+    }
+    Manifest published =
+        new Manifest(
+            2,
+            0,
+            new Cut(positions),
+            ResolutionState.EMPTY,
+            Collections.nCopies(shards, List.of()),
+            EpochReport.NONE);
+    assertThat(HeldHistory.isTooMuch(new Cut(new TreeMap<>()), published)).isEqualTo(isTooMuch);
   }
 
   @Test

@@ -103,8 +103,12 @@ public record TargetState(
     }
   }
 
-  /** Of the segments that the backup under way has to copy. */
-  public record BackupProgress(long bytesDone, long bytes) {}
+  /**
+   * Of the segments that the backup under way has to copy.
+   *
+   * @param filesVisited how many of the target's files it has listed, read or deleted
+   */
+  public record BackupProgress(long bytesDone, long bytes, long filesVisited) {}
 
   public static TargetState unused(String address) {
     return new TargetState(
