@@ -1,5 +1,6 @@
 package coref.store.backup;
 
+import coref.common.RemoteWaits;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Report;
@@ -157,7 +158,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SegmentCache cache = TaskEnvironment.current().segments();
-    try {
+    try (RemoteWaits unused = RemoteWaits.expect()) {
       Backup backup = Backup.open(address);
       for (Segment segment : segments) {
         if (shard.sharding().shardOf(segment.firstKey()) == shard.index()) {
