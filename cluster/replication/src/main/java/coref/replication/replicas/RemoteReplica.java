@@ -17,6 +17,7 @@ import coref.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +35,8 @@ public final class RemoteReplica implements ReplicaPeer {
 
   /** The same for calls that sync or read whole files. */
   private static final Duration WHOLE_FILE_TIMEOUT = Duration.ofSeconds(90);
+
+  static final long INSPECTED_BYTES_PER_CALL = 128 << 20;
 
   private static final long BUSY_PAUSE_MILLIS = 50;
 
@@ -99,9 +102,28 @@ public final class RemoteReplica implements ReplicaPeer {
 
   @Override
   public List<CopyState> inspect(List<BlobFile> files) throws IOException {
-    ByteReader in =
-        call(ReplicaCall.INSPECT, out -> WireLists.write(out, files, file -> file.writeTo(out)));
-    return WireLists.read(in, () -> CopyState.values()[in.count()]);
+    List<CopyState> states = new ArrayList<>();
+    for (List<BlobFile> some : inCalls(files)) {
+      ByteReader in =
+          call(ReplicaCall.INSPECT, out -> WireLists.write(out, some, file -> file.writeTo(out)));
+      states.addAll(WireLists.read(in, () -> CopyState.values()[in.count()]));
+    }
+    return states;
+  }
+
+  /** So that even a slow disk reads the files of one call in time. A large file goes alone. */
+  static List<List<BlobFile>> inCalls(List<BlobFile> files) {
+    List<List<BlobFile>> calls = new ArrayList<>();
+    long bytes = 0;
+    for (BlobFile file : files) {
+      if (calls.isEmpty() || bytes + file.bytes() > INSPECTED_BYTES_PER_CALL) {
+        calls.add(new ArrayList<>());
+        bytes = 0;
+      }
+      calls.get(calls.size() - 1).add(file);
+      bytes += file.bytes();
+    }
+    return calls;
   }
 
   @Override

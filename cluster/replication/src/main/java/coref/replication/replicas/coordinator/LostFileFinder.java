@@ -40,7 +40,9 @@ public final class LostFileFinder {
   /** A live member that has been silent for less may only be restarting its bookie. */
   private static final Duration RESTART = Duration.ofSeconds(10);
 
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  /** For a node to read its whole disk. Each call has a deadline of its own. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(30);
+
   private static final int FILES_PER_CALL = 16;
 
   private final ReplicaCoordinator coordinator;
