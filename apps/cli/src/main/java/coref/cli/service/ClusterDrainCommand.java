@@ -45,15 +45,17 @@ final class ClusterDrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig via = NodeConfig.load(dir);
     String node = id == null ? via.id() : id;
+    String outcome;
     try (NodeDrain drain = new NodeDrain(via, node)) {
       if (undo) {
-        drain.undo();
+        outcome = drain.undo() ? " is in service." : " is in service once it is started.";
       } else {
         drain.begin();
         await(drain, node);
+        outcome = " may be stopped.";
       }
     }
-    spec.commandLine().getOut().println(node + (undo ? " is in service." : " may be stopped."));
+    spec.commandLine().getOut().println(node + outcome);
     return 0;
   }
 

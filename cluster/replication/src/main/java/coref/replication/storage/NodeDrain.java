@@ -114,13 +114,18 @@ public final class NodeDrain implements AutoCloseable {
     }
   }
 
-  public void undo() throws IOException {
-    ZooKeeperClients.callRepeatable(
+  /**
+   * Also for a node that has been away for so long that it is no member any more. Returns whether
+   * the node is up.
+   */
+  public boolean undo() throws IOException {
+    return ZooKeeperClients.callRepeatable(
         RECONNECT_TIMEOUT,
         () -> {
           membership.refreshNow();
-          membership.setDraining(id.equals(via.id()) ? id : member().id(), false);
-          return null;
+          boolean isKnown = id.equals(via.id()) || lost().isPresent() || membership.isDrained(id);
+          membership.setDraining(isKnown ? id : member().id(), false);
+          return membership.get().get(id).filter(ClusterMember::live).isPresent();
         });
   }
 
