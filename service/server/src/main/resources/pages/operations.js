@@ -169,7 +169,7 @@ function tiles({ snapshot, epochs, waiting, distributor }) {
     distributor &&
       tile(
         "Distributor",
-        distributor.stage ?? "Idle",
+        distributor.stage ?? (distributor.working ? "Working" : snapshot.refitting ? "Refitting" : "Idle"),
         distributor.stage ? `with ${count(distributor.backlog, "new mention")}` : `on ${distributor.leader}`,
       ),
   );

@@ -106,7 +106,10 @@ public final class StatusCommand implements Callable<Integer> {
     printLost(status.path("lost"), out);
     JsonNode distributor = status.path("distributor");
     if (!distributor.isMissingNode()) {
-      row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
+      row(
+          out,
+          "distributor",
+          distributor.isNull() ? "none is elected" : activity(distributor, snapshot));
     }
     if (failure == null && distributor.hasNonNull("last_error")) {
       row(out, "PROBLEM", distributor.path("last_error").asText());
@@ -183,12 +186,16 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static String activity(JsonNode distributor) {
+  static String activity(JsonNode distributor, JsonNode snapshot) {
     String leader = "on " + distributor.path("leader").asText();
-    return distributor.hasNonNull("stage")
-        ? "%s, at the stage \"%s\" with %s new mentions"
-            .formatted(leader, distributor.path("stage").asText(), distributor.path("backlog"))
-        : leader + ", idle";
+    if (distributor.hasNonNull("stage")) {
+      return "%s, at the stage \"%s\" with %s new mentions"
+          .formatted(leader, distributor.path("stage").asText(), distributor.path("backlog"));
+    }
+    if (distributor.path("working").asBoolean()) {
+      return leader + ", at work between two stages";
+    }
+    return leader + (snapshot.path("refitting").asBoolean() ? ", refitting the model" : ", idle");
   }
 
   private static void printNode(

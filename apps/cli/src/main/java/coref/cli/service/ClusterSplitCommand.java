@@ -1,6 +1,7 @@
 package coref.cli.service;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ticker;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
@@ -49,9 +50,26 @@ final class ClusterSplitCommand implements Callable<Integer> {
     return 0;
   }
 
+  /**
+   * Whether one attempt, such as a rebuild, has been making progress since the earlier status. The
+   * first time, it is enough that one is running.
+   */
+  static boolean isAtWork(JsonNode earlier, JsonNode now) {
+    JsonNode epochs = now.path("epochs");
+    boolean hasFailedAgain =
+        epochs.path("next").equals(earlier.at("/epochs/next"))
+            && epochs.path("failures").asInt() > earlier.at("/epochs/failures").asInt();
+    // `coref serve` has no such field, and always has its loop.
+    return (!now.has("distributor") || now.at("/distributor/working").asBoolean())
+        && !epochs.path("stalled").asBoolean()
+        && (!epochs.path("failing").asBoolean() || epochs.path("running").asBoolean())
+        && !hasFailedAgain;
+  }
+
   private static JsonNode await(CorefClient client, int wanted, PrintWriter progress)
       throws IOException, InterruptedException {
     ProgressDeadline deadline = new ProgressDeadline(Ticker.systemTicker());
+    JsonNode statusAtLastDeadline = MissingNode.getInstance();
     for (String said = null; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode snapshot = client.latest();
       if (snapshot.path("shards").asInt() >= wanted) {
@@ -63,8 +81,15 @@ final class ClusterSplitCommand implements Callable<Integer> {
         progress.println(failure);
       }
       said = failure;
-      deadline.reached(snapshot.path("shards"));
-      deadline.check(Objects.requireNonNullElse(failure, "No epoch has split the shards yet."));
+      deadline.reached(snapshot.path("epoch"));
+      if (deadline.hasPassed()) {
+        JsonNode now = client.get("/v1/status", "epochs");
+        if (isAtWork(statusAtLastDeadline, now)) {
+          deadline.restart();
+        }
+        statusAtLastDeadline = now;
+        deadline.check(Objects.requireNonNullElse(failure, "No epoch has split the shards yet."));
+      }
     }
   }
 }

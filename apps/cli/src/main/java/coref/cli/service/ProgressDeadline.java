@@ -21,12 +21,20 @@ final class ProgressDeadline {
   /** Only a state that the work has not been in before counts as progress. */
   void reached(Object state) {
     if (seen.add(state)) {
-      sinceProgress.reset().start();
+      restart();
     }
   }
 
+  void restart() {
+    sinceProgress.reset().start();
+  }
+
+  boolean hasPassed() {
+    return sinceProgress.elapsed().compareTo(TIMEOUT) > 0;
+  }
+
   void check(String cause) throws IOException {
-    if (sinceProgress.elapsed().compareTo(TIMEOUT) > 0) {
+    if (hasPassed()) {
       throw new IOException(
           "No progress for %d minutes. The request stands, and `coref status` may tell more. %s"
               .formatted(TIMEOUT.toMinutes(), cause));

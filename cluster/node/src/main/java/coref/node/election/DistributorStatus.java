@@ -9,25 +9,29 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 
 /**
- * What the distributor tells operators. It is a few seconds old at most, and decides nothing.
+ * What the distributor tells operators. It is a few seconds old at most.
  *
  * @param leader the id of its node
  * @param executors the nodes whose workers answer it
  * @param slow those of them that it gives no tasks for now
  * @param backlog how many mentions the epoch under way took from the log; 0 between epochs
+ * @param working whether an epoch is under way, or maintenance such as a rebuild
  * @param stage the stage under way, or null
  * @param stalled whether an epoch is under way, and nothing has moved for half a minute
  * @param lastError why the workers cannot run epochs, or else why the last attempt at one failed;
  *     or null
+ * @param chainBytes the most text that decisions may join in one entity, by the smallest worker
  */
 public record DistributorStatus(
     String leader,
     List<String> executors,
     List<String> slow,
     long backlog,
+    boolean working,
     String stage,
     boolean stalled,
-    String lastError) {
+    String lastError,
+    long chainBytes) {
 
   static final String PATH = "/coref/distributor/status";
 

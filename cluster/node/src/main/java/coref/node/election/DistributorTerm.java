@@ -74,7 +74,7 @@ final class DistributorTerm {
   private boolean hasPublished;
 
   /** It only shrinks, so a small node that comes and goes renews the loop once. */
-  private WorkerBudget budget;
+  private volatile WorkerBudget budget;
 
   private volatile EpochLoop epochs;
 
@@ -312,14 +312,20 @@ final class DistributorTerm {
   private DistributorStatus status() {
     EpochLoop.LoopStatus loop = epochs.status();
     String problem = engine.problem();
+    WorkerBudget smallest = smallestBudget();
     return new DistributorStatus(
         node.id(),
         engine.executors(),
         engine.slow(),
         loop.backlog(),
+        !epochs.timeInAttempt().isZero(),
         engine.stage(),
         epochs.sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0
             || (problem != null && loop.backlog() > 0),
-        problem == null ? loop.lastError() : problem);
+        problem == null ? loop.lastError() : problem,
+        InferenceSettings.STANDARD
+            .withTaskBytes(smallest.taskBytes())
+            .withWorkerHeapBytes(smallest.heapBytes())
+            .chainBytes());
   }
 }

@@ -16,7 +16,8 @@ import java.util.Optional;
  * @param problems what keeps the cluster from being sound, in words
  * @param zonesAreSafe whether the shards and the voters are spread over the zones
  * @param poorlySpread whether some files or ledgers are not. That lasts while a zone is full
- * @param resolving whether an epoch with mentions is under way
+ * @param resolving whether an epoch is under way, or maintenance such as a rebuild
+ * @param failing whether the last attempt at that has failed
  */
 public record ClusterState(
     List<Node> nodes,
@@ -24,7 +25,8 @@ public record ClusterState(
     boolean zonesAreSafe,
     boolean poorlySpread,
     long epoch,
-    boolean resolving) {
+    boolean resolving,
+    boolean failing) {
   /**
    * @param zone empty if it has none
    * @param leads whether it runs the distributor, or ZooKeeper's leader
@@ -71,7 +73,8 @@ public record ClusterState(
         zonesAreSafe,
         storage.poorlySpread() > 0,
         epoch,
-        distributor.filter(it -> it.backlog() > 0).isPresent());
+        distributor.filter(it -> it.backlog() > 0 || it.working()).isPresent(),
+        distributor.map(DistributorStatus::lastError).isPresent());
   }
 
   private static Optional<String> problemOf(

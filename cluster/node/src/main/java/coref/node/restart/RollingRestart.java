@@ -66,7 +66,15 @@ public final class RollingRestart {
   private final Set<String> restarted = new LinkedHashSet<>();
   private ClusterState state;
 
-  /** The timeout is for the cluster to be sound again after one step. */
+  /** Whether the last poll has found nothing to wait for but an epoch that is making progress. */
+  private boolean awaitsSoundWork;
+
+  private long announcedEpoch = -1;
+
+  /**
+   * The timeout is for the cluster to be sound again after one step. An epoch or a rebuild that is
+   * making progress is waited for however long it takes.
+   */
   public RollingRestart(Nodes cluster, Duration timeout, Consumer<String> progress) {
     this.cluster = cluster;
     this.timeout = timeout;
@@ -76,6 +84,9 @@ public final class RollingRestart {
   /** Returns how many nodes it has restarted. Those that join meanwhile are left alone. */
   public int run() throws IOException, InterruptedException {
     awaitSound(-1, FIRST_TIMEOUT);
+    if (state.resolving()) {
+      awaitSound(state.epoch(), timeout);
+    }
     Set<String> left = new HashSet<>(idsOf(state.nodes()));
     if (left.size() <= NodeConfig.REPLICATION_FACTOR) {
       progress.accept(
@@ -180,16 +191,24 @@ public final class RollingRestart {
   /** An epoch that one step has set back has to end before the next, or it might never end. */
   private List<String> problemsAfter(long epoch) throws IOException {
     state = cluster.state();
-    return state.problems().isEmpty() && state.resolving() && state.epoch() <= epoch
-        ? List.of("epoch " + (epoch + 1) + " is still under way")
-        : state.problems();
+    if (!state.problems().isEmpty() || !state.resolving() || state.epoch() > epoch) {
+      return state.problems();
+    }
+    awaitsSoundWork = !state.failing();
+    if (announcedEpoch != epoch) {
+      announcedEpoch = epoch;
+      progress.accept("Waiting for epoch " + (epoch + 1));
+    }
+    return List.of("epoch " + (epoch + 1) + " is still under way");
   }
 
   private void await(Condition condition, int timesInARow, Duration limit)
       throws IOException, InterruptedException {
     long began = cluster.nanoTime();
     for (int times = 0; ; cluster.sleep(POLL_INTERVAL)) {
+      awaitsSoundWork = false;
       List<String> missing = check(condition);
+      began = awaitsSoundWork ? cluster.nanoTime() : began;
       times = missing.isEmpty() ? times + 1 : 0;
       if (times == timesInARow) {
         return;

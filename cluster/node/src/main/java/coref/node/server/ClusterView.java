@@ -54,6 +54,7 @@ final class ClusterView {
 
   private final NodeConfig self;
   private final CuratorFramework curator;
+  private volatile long chainBytes = Long.MAX_VALUE;
   private final MembershipCache membership;
   private final PlacementCache placements;
   private final Relays relays;
@@ -79,6 +80,16 @@ final class ClusterView {
   /** Empty while nobody leads. May block. */
   Optional<DistributorStatus> distributor() throws IOException {
     return DistributorStatus.read(curator);
+  }
+
+  /** As the last distributor that this node has heard of has said it. May block. */
+  long chainBytesOfSmallestWorker() {
+    try {
+      distributor().ifPresent(it -> chainBytes = it.chainBytes());
+    } catch (IOException e) {
+      // The decision that asks needs ZooKeeper too, and will tell of the outage.
+    }
+    return chainBytes;
   }
 
   /**

@@ -272,10 +272,12 @@ public final class NodeServer implements Deployment {
 
   @Override
   public long chainBytes() {
-    return InferenceSettings.STANDARD
-        .withTaskBytes(WorkerMain.taskBytes(node))
-        .withWorkerHeapBytes(WorkerMain.workerHeapBytes(node))
-        .chainBytes();
+    long own =
+        InferenceSettings.STANDARD
+            .withTaskBytes(WorkerMain.taskBytes(node))
+            .withWorkerHeapBytes(WorkerMain.workerHeapBytes(node))
+            .chainBytes();
+    return Math.min(own, cluster.chainBytesOfSmallestWorker());
   }
 
   @Override

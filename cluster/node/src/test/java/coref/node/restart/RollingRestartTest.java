@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.config.NodeAddress;
+import coref.coordination.zookeeper.ClusterMembers;
+import coref.node.election.DistributorStatus;
 import coref.node.restart.ClusterState.Node;
+import coref.replication.storage.StorageHealth;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +55,33 @@ class RollingRestartTest {
   }
 
   @Test
+  void itWaitsForARebuildOfHoursButNotForOneThatFails() throws Exception {
+    Simulation sound = new Simulation("- - - -", 1);
+    Simulation failing = new Simulation("- - - -", 1);
+    for (Simulation cluster : List.of(sound, failing)) {
+      cluster.epochAt = 10 * TIMEOUT.toSeconds();
+      cluster.epochSeconds = 10 * TIMEOUT.toSeconds();
+    }
+    failing.failing = true;
+
+    assertThat(new RollingRestart(sound, TIMEOUT, line -> {}).run()).isEqualTo(4);
+    assertThat(sound.steps).hasSize(4);
+    assertThatThrownBy(new RollingRestart(failing, TIMEOUT, line -> {})::run)
+        .hasMessageContaining("No node was restarted");
+  }
+
+  @Test
+  void aRebuildCountsAsUnderWayThoughItHasNoMentions() {
+    var rebuilding =
+        new DistributorStatus("n0", List.of(), List.of(), 0, true, null, false, null, 1);
+    var storage =
+        new StorageHealth(null, List.of(), null, List.of(), 0, 0, 3, List.of(), List.of());
+    var members = new ClusterMembers(List.of(), List.of());
+    assertThat(ClusterState.of(members, storage, Optional.of(rebuilding), true, 1).resolving())
+        .isTrue();
+  }
+
+  @Test
   void itStopsAtANodeThatDoesNotReturn() {
     Simulation cluster = new Simulation("- - - -", 1);
     cluster.staysDown = "n2";
@@ -84,9 +114,13 @@ class RollingRestartTest {
     private final Map<Node, Long> readyAt = new HashMap<>();
     private final Random random;
     private long now;
-    private long epochAt;
+    private long epochSeen;
+    private long epochsBefore;
+    long epochAt = 20;
     long soundAt;
     long timeToSpread;
+    long epochSeconds = 200;
+    boolean failing;
     String staysDown;
     String misconfigured;
 
@@ -103,14 +137,16 @@ class RollingRestartTest {
     @Override
     public ClusterState state() throws IOException {
       loseSome();
-      long epoch = steps.size() + (now < epochAt ? 0L : 1L);
+      long epoch = epochsBefore + (now < epochAt ? 0 : 1 + (now - epochAt) / 5);
+      epochSeen = epoch;
       return new ClusterState(
           nodes,
           now < soundAt ? List.of("short of copies") : List.of(),
           true,
           now - soundAt < timeToSpread,
           epoch,
-          true);
+          true,
+          failing);
     }
 
     @Override
@@ -128,6 +164,7 @@ class RollingRestartTest {
     @Override
     public void restart(Node node, long run) throws IOException {
       if (run == runOf(node)) {
+        assertThat(!steps.isEmpty() || now >= epochAt).as("the first epoch has ended").isTrue();
         if (now >= soundAt && now >= epochAt) {
           steps.add(new ArrayList<>());
         }
@@ -135,7 +172,8 @@ class RollingRestartTest {
         runs.put(node, run + 1);
         readyAt.put(node, now + 15 + random.nextInt(30));
         soundAt = Math.max(soundAt, readyAt.get(node) + random.nextInt(60));
-        epochAt = now + random.nextInt(200);
+        epochsBefore = epochSeen;
+        epochAt = now + random.nextLong(epochSeconds);
       }
       loseSome();
     }

@@ -31,8 +31,8 @@ public final class OperationsEndpoints {
   private static final int TIMEOUT_SECONDS = 5;
   private static final int SHARDS_PER_STATUS_SECOND = 32;
 
-  /** Less than clients wait. */
-  private static final int MAX_STATUS_SECONDS = 55;
+  /** A client that gives up and asks again finds the connections made. */
+  private static final int MAX_STATUS_SECONDS = 28;
 
   private static final int METRICS_TIMEOUT_SECONDS = 1;
   private static final int OUTAGE_TIMEOUT_SECONDS = 2;
@@ -110,7 +110,7 @@ public final class OperationsEndpoints {
   }
 
   /** The status asks every node, and the first one of a gateway has to connect to each. */
-  static long statusSeconds(int shards) {
+  private static long statusSeconds(int shards) {
     return Math.min(MAX_STATUS_SECONDS, TIMEOUT_SECONDS + shards / SHARDS_PER_STATUS_SECOND);
   }
 
