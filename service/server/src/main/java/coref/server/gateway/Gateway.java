@@ -67,6 +67,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,7 +111,13 @@ public final class Gateway implements AutoCloseable {
     users = new UserCache(access);
     audit = new AuditTrail(access, deployment::forwardLoggedRead);
     Tickets tickets = new Tickets(deployment, blocking);
-    UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets, new GrantPause());
+    UserEndpoints userEndpoints =
+        new UserEndpoints(
+            users,
+            uploads,
+            tickets,
+            new GrantPause(),
+            () -> Instant.ofEpochMilli(epochs.lastSeen().publishedAt()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit, queries);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));

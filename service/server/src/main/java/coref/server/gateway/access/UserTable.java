@@ -16,6 +16,7 @@ import coref.store.UserTableFormat;
 import coref.store.restore.RestoredAccess.Restrictions;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -61,6 +62,9 @@ public record UserTable(
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** Of users, and of valid tokens. Every gateway fetches the whole table after each change. */
+  public static final int MAX_ROWS = 10_000;
+
   /** Ended tokens are kept only to tell their holders so. An unknown one is refused as well. */
   private static final int MAX_ENDED_TOKENS = 1000;
 
@@ -86,7 +90,11 @@ public record UserTable(
       @JsonInclude(NON_NULL) String expires) {
     /** By this node's clock. */
     public boolean hasExpired() {
-      return expires != null && !Instant.now().isBefore(Instant.parse(expires));
+      return hasExpiredAt(Instant.now());
+    }
+
+    private boolean hasExpiredAt(Instant time) {
+      return expires != null && !time.isBefore(Instant.parse(expires));
     }
 
     private Token with(boolean isRevoked, String newIssuer) {
@@ -298,13 +306,26 @@ public record UserTable(
         : FORGOTTEN;
   }
 
-  public UserTable withToken(String id, Token token) {
+  /**
+   * It forgets old tokens that have ended. This node's clock may be ahead, so a token has to have
+   * expired by the cluster's time too. That stands still while no epoch is published. Those that
+   * have expired first then go, once there are more than all that could be valid.
+   */
+  public UserTable withToken(String id, Token token, Instant clusterTime) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
-    List<String> ended =
-        tokens.keySet().stream()
-            .filter(it -> tokens.get(it).revoked || tokens.get(it).hasExpired())
-            .toList();
+    List<String> ended = new ArrayList<>();
+    List<String> doubtful = new ArrayList<>();
+    tokens.forEach(
+        (other, it) -> {
+          if (it.revoked || (it.hasExpired() && it.hasExpiredAt(clusterTime))) {
+            ended.add(other);
+          } else if (it.hasExpired()) {
+            doubtful.add(other);
+          }
+        });
+    doubtful.sort(Comparator.comparing(other -> Instant.parse(tokens.get(other).expires)));
     ended.subList(0, Math.max(0, ended.size() - MAX_ENDED_TOKENS)).forEach(changed::remove);
+    doubtful.subList(0, Math.max(0, doubtful.size() - MAX_ROWS)).forEach(changed::remove);
     changed.put(id, token);
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);

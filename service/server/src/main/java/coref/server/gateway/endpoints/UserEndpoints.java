@@ -1,6 +1,7 @@
 package coref.server.gateway.endpoints;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+import static coref.server.gateway.access.UserTable.MAX_ROWS;
 import static java.time.temporal.ChronoUnit.MILLIS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.Comparator.comparingLong;
@@ -38,21 +39,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
  * Users, their rights and their tokens. Each change is stored with its entry in the audit trail.
  */
 public record UserEndpoints(
-    UserCache users, RequestBodyReceiver uploads, Tickets tickets, GrantPause pause) {
+    UserCache users,
+    RequestBodyReceiver uploads,
+    Tickets tickets,
+    GrantPause pause,
+    Supplier<Instant> lastPublished) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@+'-]{0,127}");
   private static final Pattern SOURCE = Pattern.compile("[^:\\p{Cc}]{1,128}");
   private static final int MAX_BODY_BYTES = 4096;
   private static final int CHECK_SECONDS = 5;
   private static final long MAX_LIFETIME_SECONDS = TimeUnit.DAYS.toSeconds(36_500);
-
-  /** Of users, and of tokens. Every gateway fetches the whole table after each change. */
-  private static final int MAX_ROWS = 10_000;
 
   private record TokenJson(
       String id,
@@ -351,7 +354,8 @@ public record UserEndpoints(
                     false,
                     users.secret().fingerprint(),
                     source,
-                    expires)),
+                    expires),
+                lastPublished.get()),
         AuditTrail.entry(request, "create_token", details),
         true);
   }
