@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,6 +96,48 @@ class RpcClientTest {
     }
     slowLoad.complete(HELLO);
     assertThat(load.get(1, MINUTES)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void aHandshakeOutlastsItsCallsAndTheyAreNeverSent() throws Exception {
+    rpcClient = new RpcClient(loop, withShards(node, 1024), Duration.ofSeconds(1), Duration.ZERO);
+    try (ServerSocket slow = new ServerSocket(0, 10, LOOPBACK)) {
+      PeerAddress address = new PeerAddress(HOST, slow.getLocalPort());
+      for (int i = 0; i < 3; i++) {
+        assertThatThrownBy(() -> call(address, RpcMethod.READ, HELLO))
+            .hasMessageContaining("is silent");
+      }
+      try (Socket first = slow.accept();
+          Socket server = new Socket(LOOPBACK, peer.port())) {
+        copySlowly(first, server);
+        copySlowly(server, first);
+        while (rpcClient.call(address, RpcMethod.PING, HELLO).handle((ok, no) -> ok).get()
+            == null) {
+          requireNoOtherConnection(slow);
+        }
+        requireNoOtherConnection(slow);
+        assertThat(served).hasValue(0);
+      }
+    }
+  }
+
+  private static void requireNoOtherConnection(ServerSocket listener) throws IOException {
+    listener.setSoTimeout(1);
+    assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  private static NodeConfig withShards(NodeConfig node, int shards) {
+    return new NodeConfig(
+        node.id(),
+        node.dir(),
+        node.address(),
+        node.seeds(),
+        node.secretFile(),
+        shards,
+        node.cores(),
+        node.memoryMb(),
+        node.lostAfterSeconds(),
+        node.settings());
   }
 
   @Test

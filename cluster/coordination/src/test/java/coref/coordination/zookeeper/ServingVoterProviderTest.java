@@ -26,13 +26,7 @@ class ServingVoterProviderTest {
   /** A follower whose disk hangs is stuck halfway through leaving its leader. */
   @Test
   void aVoterThatSaysItServesButTakesNoSessionIsNotTriedForEver() throws Exception {
-    int port;
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort() - NodePort.VOTER_STATUS.offset();
-    }
-    List<NodeAddress> seeds =
-        Stream.of(1, 2, 3).map(host -> NodeAddress.parse("127.0.0." + host + ":" + port)).toList();
-    DurableFiles.replace(dir.resolve("secret"), "0123456789abcdef".repeat(4).getBytes(UTF_8));
+    List<NodeAddress> seeds = freeSeeds();
     try (StatusServer own = serving(node(seeds, 0));
         StatusServer other = serving(node(seeds, 1))) {
       var provider = new ServingVoterProvider(node(seeds, 0), any -> true);
@@ -41,6 +35,24 @@ class ServingVoterProviderTest {
 
       assertThat(tried.subList(3, 6)).contains(seeds.get(1).socket(NodePort.VOTER_CLIENT));
     }
+  }
+
+  @Test
+  void noSessionIsSentToAVoterThatDoesNotServe() throws Exception {
+    List<NodeAddress> seeds = freeSeeds();
+    var provider = new ServingVoterProvider(node(seeds, 0), any -> true);
+    assertThat(provider.next(0).getPort()).isNotEqualTo(seeds.get(0).port(NodePort.VOTER_CLIENT));
+  }
+
+  private List<NodeAddress> freeSeeds() throws IOException {
+    int port;
+    try (ServerSocket free = new ServerSocket(0)) {
+      port = free.getLocalPort() - NodePort.VOTER_STATUS.offset();
+    }
+    DurableFiles.replace(dir.resolve("secret"), "0123456789abcdef".repeat(4).getBytes(UTF_8));
+    return Stream.of(1, 2, 3)
+        .map(host -> NodeAddress.parse("127.0.0." + host + ":" + port))
+        .toList();
   }
 
   private NodeConfig node(List<NodeAddress> seeds, int place) {
