@@ -17,9 +17,13 @@ import java.io.InputStreamReader;
 import java.io.PushbackInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
 
 /** The text of a file, plain or gzipped. Bytes that are not of its encoding are an error. */
 record TextFile(BufferedReader text, Charset encoding) {
@@ -27,6 +31,30 @@ record TextFile(BufferedReader text, Charset encoding) {
 
   /** A byte order mark goes before the given encoding. */
   static TextFile open(InputFile file, Charset encoding) throws IOException {
+    BOMInputStream in = afterMark(file, encoding);
+    Charset actual = in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : encoding;
+    return new TextFile(new BufferedReader(new InputStreamReader(in, actual.newDecoder())), actual);
+  }
+
+  /** UTF-8 is passed on unchecked, so that a bad byte spoils only its line. */
+  static InputStream openAsUtf8(InputFile file) throws IOException {
+    BOMInputStream in = afterMark(file, StandardCharsets.UTF_8);
+    if (!in.hasBOM() || in.hasBOM(UTF_8)) {
+      return in;
+    }
+    // What cannot be decoded becomes a NUL, which no JSON has.
+    CharsetDecoder decoder =
+        Charset.forName(in.getBOMCharsetName())
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .replaceWith("\0");
+    return ReaderInputStream.builder()
+        .setReader(new InputStreamReader(in, decoder))
+        .setCharset(StandardCharsets.UTF_8)
+        .get();
+  }
+
+  private static BOMInputStream afterMark(InputFile file, Charset encoding) throws IOException {
     InputStream stored = file.open(0);
     try {
       BOMInputStream in =
@@ -34,9 +62,8 @@ record TextFile(BufferedReader text, Charset encoding) {
               .setInputStream(unzipped(stored))
               .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
               .get();
-      Charset actual = in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : encoding;
-      return new TextFile(
-          new BufferedReader(new InputStreamReader(in, actual.newDecoder())), actual);
+      in.getBOM();
+      return in;
     } catch (IOException e) {
       stored.close();
       throw explained(e, encoding);

@@ -33,6 +33,24 @@ record ZipMember(InputFile archive, String shortName, long size) implements Inpu
     }
   }
 
+  /** The file of this name, or else the first that may hold data. It has the archive's size. */
+  static ZipMember first(InputFile archive, String name) throws IOException {
+    try (ZipInputStream zip = open(archive)) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        if (name == null ? mayHoldData(entry) && zip.read() >= 0 : entry.getName().equals(name)) {
+          return new ZipMember(archive, entry.getName(), archive.size());
+        }
+      }
+    } catch (ZipException | EOFException | IllegalArgumentException e) {
+      throw unreadable(e);
+    }
+    throw new BadInputException("the zip archive holds no table");
+  }
+
+  private static boolean mayHoldData(ZipEntry entry) {
+    return !InputFile.isHidden(entry.getName()) && !NO_DATA.matcher(entry.getName()).matches();
+  }
+
   /** The file of this name, or else the only one that holds data. Checks all their checksums. */
   static ZipMember of(InputFile archive, String name) throws IOException {
     List<ZipMember> members = new ArrayList<>();
@@ -47,9 +65,7 @@ record ZipMember(InputFile archive, String shortName, long size) implements Inpu
         if (member.shortName.equals(name)) {
           return member;
         }
-        if (member.size > 0
-            && !InputFile.isHidden(member.shortName)
-            && !NO_DATA.matcher(member.shortName).matches()) {
+        if (member.size > 0 && mayHoldData(entry)) {
           members.add(member);
         }
       }

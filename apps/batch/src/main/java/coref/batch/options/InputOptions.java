@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.batch.csv.CsvQuotes;
 import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;
+import coref.batch.formats.UnpackedFile;
 import coref.batch.profile.InputProfile;
 import coref.batch.tables.ColumnMapping;
 import coref.batch.tables.ColumnNames;
@@ -138,6 +139,7 @@ public final class InputOptions implements Serializable {
 
   // What check has found out about the files, by their paths.
   private final Map<String, TableFormat> tableFormats = new HashMap<>();
+  private final Map<String, InputFile> unpacked = new HashMap<>();
   private final Set<String> profiled = new HashSet<>();
   private MappingOptions mapping;
   private FileScopes encodingOf;
@@ -177,7 +179,7 @@ public final class InputOptions implements Serializable {
       throw new BadInputException(
           "--encoding is for CSV and JSON, and %s is neither.".formatted(files.get(0)));
     }
-    if (!sheets.isEmpty() && !hasAny(TableFormat.XLSX, TableFormat.ZIP)) {
+    if (!sheets.isEmpty() && unpacked.isEmpty() && !hasAny(TableFormat.XLSX, TableFormat.ZIP)) {
       throw new BadInputException(
           "--sheet is for workbooks and zips, and %s is neither.".formatted(files.get(0)));
     }
@@ -194,10 +196,19 @@ public final class InputOptions implements Serializable {
   }
 
   private void findFormats(List<InputFile> files, List<InputFile> own) throws IOException {
+    Map<InputFile, TableFormat> asStored = new HashMap<>();
     for (InputFile file : files) {
       try {
-        (format == null ? TableFormat.of(file) : Optional.of(format))
-            .ifPresent(found -> tableFormats.put(file.toString(), found));
+        Optional<TableFormat> found = format == null ? TableFormat.of(file) : Optional.of(format);
+        if (found.isPresent()) {
+          asStored.put(file, found.get());
+          (format == null
+                  ? UnpackedFile.ifLines(file, found.get(), sheetOf.last(file))
+                  : Optional.<InputFile>empty())
+              .ifPresentOrElse(
+                  lines -> unpacked.put(file.toString(), lines),
+                  () -> tableFormats.put(file.toString(), found.get()));
+        }
       } catch (BadInputException e) {
         throw new BadInputException(file + ": " + e.getMessage());
       }
@@ -210,8 +221,9 @@ public final class InputOptions implements Serializable {
     boolean hasTables = !tableFormats.isEmpty();
     // An option may fit only a file of another client.
     for (InputFile file : hasOptions ? files : own) {
-      if (formatOf(file).isEmpty() && NdjsonAsTable.applies(file, mapping, hasOptions, hasTables)) {
-        tableFormats.put(file.toString(), TableFormat.JSON);
+      if (formatOf(file).isEmpty()
+          && NdjsonAsTable.applies(file, linesOf(file), mapping, hasOptions, hasTables)) {
+        tableFormats.put(file.toString(), asStored.getOrDefault(file, TableFormat.JSON));
       }
     }
   }
@@ -327,8 +339,9 @@ public final class InputOptions implements Serializable {
     };
   }
 
-  private boolean isReadInRanges(InputFile file) {
-    return formatOf(file).isEmpty() && FileMentionInput.isSplittable(file);
+  /** Whether the file is plain NDJSON, which can be cut anywhere. */
+  public boolean isReadInRanges(InputFile file) {
+    return formatOf(file).isEmpty() && FileMentionInput.isSplittable(linesOf(file));
   }
 
   /** Gives the profiles of the files that {@link #asSource} cuts into ranges. */
@@ -349,7 +362,7 @@ public final class InputOptions implements Serializable {
 
   private void readNdjson(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
     InputProfile profile = new InputProfile(file.toString());
-    new FileMentionInput(List.of(file))
+    new FileMentionInput(List.of(linesOf(file)))
         .read(
             0,
             1,
@@ -386,6 +399,11 @@ public final class InputOptions implements Serializable {
   /** The kind of table that the file is, or nothing for NDJSON. */
   public Optional<TableFormat> formatOf(InputFile file) {
     return Optional.ofNullable(tableFormats.get(file.toString()));
+  }
+
+  /** What to read the lines of a file from, if that is no table. */
+  public InputFile linesOf(InputFile file) {
+    return unpacked.getOrDefault(file.toString(), file);
   }
 
   /** Whether the file is a delta of FollowTheMoney. It must not be a pipe. */

@@ -22,25 +22,30 @@ final class NdjsonAsTable {
 
   /**
    * Beside other tables, the options are taken to be for those, unless this file needs them. So are
-   * the columns in its folders' names.
+   * the columns in its folders' names. A packed file that begins with no mention is a table too.
    *
+   * @param lines the file, unpacked if it has to be
    * @param hasOptions whether the user has given options for tables
    */
   static boolean applies(
-      InputFile file, MappingOptions mapping, boolean hasOptions, boolean hasOtherTables)
+      InputFile file,
+      InputFile lines,
+      MappingOptions mapping,
+      boolean hasOptions,
+      boolean hasOtherTables)
       throws IOException {
     boolean partitioned = !PartitionedTable.partitionOf(file).isEmpty();
     if (hasOptions && !hasOtherTables) {
       return true;
     }
-    if (!hasOptions && !partitioned) {
+    if (!hasOptions && !partitioned && lines.equals(file)) {
       return false;
     }
     if (file.size() == InputFile.UNKNOWN_SIZE) {
       return mapping.concerns(file, new ColumnNames(List.of()));
     }
-    try (InputStream stored = file.open(0);
-        InputStream in = FileMentionInput.unzipped(file, stored)) {
+    try (InputStream stored = lines.open(0);
+        InputStream in = FileMentionInput.unzipped(lines, stored)) {
       Mention first =
           firstMention(new LineReader(in).truncatingLongLines(), hasOptions ? 0 : MAX_BAD_LINES);
       return first != null

@@ -68,12 +68,7 @@ final class SparkInputs {
     List<InputFile> others = new ArrayList<>();
     files.forEach(
         file ->
-            (options.formatOf(file).isEmpty()
-                        && !options.namesSource()
-                        && FileMentionInput.isSplittable(file)
-                    ? ndjson
-                    : others)
-                .add(file));
+            (options.isReadInRanges(file) && !options.namesSource() ? ndjson : others).add(file));
     if (others.isEmpty()) {
       return ndjson;
     }

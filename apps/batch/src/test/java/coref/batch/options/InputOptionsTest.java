@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.common.primitives.Bytes;
 import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -66,12 +68,20 @@ final class InputOptionsTest {
         arguments("kinds.csv", utf8(CSV.replace("person", "Natural Person"))),
         arguments("bars.txt", utf8(CSV.replace(',', '|'))),
         arguments("array.json", utf8("[\n " + JSON + "\n]")),
-        arguments("wide.ndjson", JSON.getBytes(UTF_16)),
+        arguments("wide.ndjson", JSON.replace("person", "Natural Person").getBytes(UTF_16)),
         arguments("book.xlsx", workbook("People")),
         arguments("book.csv", workbook("People")),
         arguments("t.zip", zip(Map.of("a/t.csv", utf8(CSV), "README.txt", utf8("Hello")))),
         arguments("book.zip", zip(Map.of("t.xlsx", workbook("People")))),
-        arguments("lines.zip", zip(Map.of("t.ndjson", utf8(JSON)))));
+        arguments(
+            "lines.zip", zip(Map.of("t.ndjson", utf8(JSON.replace("person", "Natural Person"))))));
+  }
+
+  @Test
+  void packedMentionsAreATableOnRequest() throws IOException {
+    add("wide.ndjson", JSON.getBytes(UTF_16));
+    add("lines.zip", zip(Map.of("t.ndjson", utf8(JSON))));
+    assertThat(read("--skip-bad-rows")).containsExactly(JOSE, JOSE);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -79,6 +89,59 @@ final class InputOptionsTest {
   void aTableIsTheSameHoweverItWasSaved(String name, byte[] content) throws IOException {
     add(name, content);
     assertThat(read()).containsExactly(JOSE);
+  }
+
+  static Stream<Arguments> packedLines() throws IOException {
+    String lines =
+        """
+        {"id":"7","type":"person","name":"José Lee","attrs":{"city":"Ely"},"page":4}
+        {"doc":"f","mentions":[{"type":"company","name":"Acme"},{"type":"person","name":"Bo Li"}]}
+        """;
+    return Stream.of(
+        arguments(
+            "day.zip", zip(Map.of("README", utf8("Hello"), "a/day.ndjson", utf8(lines))), lines),
+        arguments("wide.zip", zip(Map.of("day.json", lines.getBytes(UTF_16))), lines),
+        arguments("twice.zip", zip(Map.of("day.ndjson.gz", gzip(utf8(lines)))), lines),
+        arguments("filings-1-2027", gzip(utf8(lines)), lines),
+        arguments("day.ndjson", gzip(utf8(lines)), lines),
+        arguments("wide.ndjson", lines.getBytes(UTF_16), lines),
+        arguments("little.json", ("\uFEFF" + lines).getBytes(UTF_16LE), lines));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("packedLines")
+  void packedLinesAreReadAsPlainOnesAre(String name, byte[] content, String lines)
+      throws IOException {
+    add("plain.ndjson", utf8(lines));
+    List<Mention> plain = read();
+    List<Mention> asTable = read("--skip-bad-rows");
+    files.clear();
+    add(name, content);
+
+    assertThat(read()).hasSize(3).isEqualTo(plain);
+    assertThat(read("--skip-bad-rows")).isEqualTo(asTable).isNotEqualTo(plain);
+  }
+
+  @Test
+  void theLinesOfAZipCanBeChosenAndHalfACharacterIsAnError() throws IOException {
+    String line = "{\"id\":\"7\",\"type\":\"person\",\"name\":\"Al Lee\",\"page\":4}\n";
+    byte[] wide = (line + line.replace('A', '\uA7A7')).getBytes(UTF_16);
+    wide[Bytes.indexOf(wide, (byte) 0xA7)] = (byte) 0xDC;
+    add("t.zip", zip(Map.of("a.ndjson", utf8(line), "b.ndjson", wide)));
+
+    assertThatThrownBy(this::read).hasMessageContaining("holds 2 files");
+    assertThat(read("--sheet=a.ndjson")).map(Mention::extra).containsExactly(Map.of("page", "4"));
+    assertThatThrownBy(() -> read("--sheet=b.ndjson"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("t.zip:2");
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
   }
 
   static Stream<Arguments> refused() throws IOException {

@@ -94,7 +94,7 @@ final class FileLines implements IngestClient.LineFormat {
     String name = file.toString();
     InputProfile profile = new InputProfile(name);
     IngestClient.readLines(
-        file,
+        input.linesOf(file),
         (line, number) -> {
           empty[0] = false;
           for (byte[] mention : mentions.of(name, number, line)) {

@@ -30,7 +30,7 @@ public final class FileMentionInput implements MentionInput {
 
   /** Whether reading can begin in the middle of the file. */
   public static boolean isSplittable(InputFile file) {
-    return file.size() != InputFile.UNKNOWN_SIZE && !isGzipped(file);
+    return file.size() != InputFile.UNKNOWN_SIZE && file.isSeekable() && !isGzipped(file);
   }
 
   private static boolean isGzipped(InputFile file) {

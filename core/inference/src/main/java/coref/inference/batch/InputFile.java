@@ -26,6 +26,11 @@ public interface InputFile extends Serializable {
     return "";
   }
 
+  /** Whether a position counts the bytes that {@link #size} does, and is reached at no cost. */
+  default boolean isSeekable() {
+    return true;
+  }
+
   InputStream open(long position) throws IOException;
 
   /**
