@@ -22,7 +22,7 @@ final class NdjsonAsTable {
 
   /**
    * Beside other tables, the options are taken to be for those, unless this file needs them. So are
-   * the columns in its folders' names. A packed file that begins with no mention is a table too.
+   * the columns in its folders' names.
    *
    * @param lines the file, unpacked if it has to be
    * @param hasOptions whether the user has given options for tables
@@ -38,7 +38,7 @@ final class NdjsonAsTable {
     if (hasOptions && !hasOtherTables) {
       return true;
     }
-    if (!hasOptions && !partitioned && lines.equals(file)) {
+    if (!hasOptions && !partitioned) {
       return false;
     }
     if (file.size() == InputFile.UNKNOWN_SIZE) {

@@ -68,13 +68,10 @@ final class InputOptionsTest {
         arguments("kinds.csv", utf8(CSV.replace("person", "Natural Person"))),
         arguments("bars.txt", utf8(CSV.replace(',', '|'))),
         arguments("array.json", utf8("[\n " + JSON + "\n]")),
-        arguments("wide.ndjson", JSON.replace("person", "Natural Person").getBytes(UTF_16)),
         arguments("book.xlsx", workbook("People")),
         arguments("book.csv", workbook("People")),
         arguments("t.zip", zip(Map.of("a/t.csv", utf8(CSV), "README.txt", utf8("Hello")))),
-        arguments("book.zip", zip(Map.of("t.xlsx", workbook("People")))),
-        arguments(
-            "lines.zip", zip(Map.of("t.ndjson", utf8(JSON.replace("person", "Natural Person"))))));
+        arguments("book.zip", zip(Map.of("t.xlsx", workbook("People")))));
   }
 
   @Test
