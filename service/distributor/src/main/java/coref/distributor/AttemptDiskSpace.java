@@ -1,5 +1,10 @@
 package coref.distributor;
 
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.store.worker.BlobModelStore;
+import coref.inference.stages.attach.EarlySummaries;
+import coref.dataflow.Precomputations;
+import java.util.List;
 import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
@@ -24,6 +29,7 @@ final class AttemptDiskSpace {
   private final DiskBudget diskBudget;
   private final DayPrecedence precedence;
   private final EpochWorkers.Factory factory;
+  private final AttemptLog attempts;
   private final Manifest base;
   private final DraftSnapshot draft;
   private final LongSupplier mentions;
@@ -38,6 +44,7 @@ final class AttemptDiskSpace {
     this.diskBudget = shared.diskBudget();
     this.precedence = shared.precedence();
     this.factory = shared.factory();
+    this.attempts = shared.attempts();
     this.base = base;
     this.draft = draft;
     this.mentions = mentions;
@@ -63,8 +70,16 @@ final class AttemptDiskSpace {
   private Workers prefetchingIfDue(Workers workers) {
     return isDay() && draft.isAtFirstPass()
         ? new PrefetchingWorkers(
-            workers, base.epoch() + 1, base.resolution().generation(), QueryIndex::begins)
+            workers, base.epoch() + 1, base.resolution().generation(), QueryIndex::begins, precomputations())
         : workers;
+  }
+
+  /** None in the search for a mention that makes the epoch fail, which only tasks may read. */
+  private List<Precomputations.Computation> precomputations() {
+    ModelRef model = base.resolution().model();
+    return model == null || attempts.callsForExamining()
+        ? List.of()
+        : List.of(new EarlySummaries(new BlobModelStore(), model.address()), QueryIndex.earlyIndexing());
   }
 
   private boolean isDay() {

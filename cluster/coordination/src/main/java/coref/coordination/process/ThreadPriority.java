@@ -52,6 +52,12 @@ public enum ThreadPriority {
   /** A quarter of the core beside a task, and all of it while the node waits at a barrier. */
   WARM_WORKER_COMPILER(10),
 
+  /**
+   * A tenth of the core beside a thread that passes mail on. With less, a collection would wait for
+   * long until this thread has stopped.
+   */
+  PRECOMPUTING(10),
+
   /** A twelfth of the core beside a task. */
   BACKGROUND_COMPILER(16),
 

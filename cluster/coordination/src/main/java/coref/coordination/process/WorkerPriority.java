@@ -47,6 +47,14 @@ public final class WorkerPriority {
     }
   }
 
+  /** Call it before work that no stage waits for. */
+  public static void applyToIdleThread() {
+    if (!APPLIED.get()) {
+      APPLIED.set(true);
+      ThreadPriority.PRECOMPUTING.applyToThisComputingThread();
+    }
+  }
+
   /** Call it before each task. It is cheap when there is nothing to change. */
   public static void applyToTaskThread() {
     if (!APPLIED.get()) {

@@ -25,6 +25,11 @@ public interface Machine {
     return cores();
   }
 
+  /** Runs work that no stage waits for, behind all else. It may also drop that work. */
+  default Executor idleThreads() {
+    return work -> {};
+  }
+
   /** One thread, which moves mail into and out of buffers that may be on the disk. */
   Executor mailThread();
 

@@ -38,6 +38,7 @@ final class NodeMachine implements Machine {
   private final WorkerWarmup warmup;
   private final ModelRelay models;
   private final Executor cores;
+  private final Executor idleThreads;
   private final WorkerBudget budget;
   private final int coreCount;
   private final Executor spareThreads = Executors.newCachedThreadPool(ThreadPools.daemons("task"));
@@ -60,6 +61,7 @@ final class NodeMachine implements Machine {
     coreCount = cores;
     this.budget = budget;
     this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
+    idleThreads = Executors.newFixedThreadPool(cores, ThreadPools.background("idle"));
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
     timer.prestartCoreThread();
@@ -83,6 +85,16 @@ final class NodeMachine implements Machine {
   @Override
   public Executor spareThreads() {
     return spareThreads;
+  }
+
+  @Override
+  public Executor idleThreads() {
+    return work ->
+        idleThreads.execute(
+            () -> {
+              WorkerPriority.applyToIdleThread();
+              work.run();
+            });
   }
 
   @Override

@@ -40,6 +40,8 @@ final class Participant {
   /** The attempt in which its shards were opened, which may be an earlier distributor's. */
   final long origin;
 
+  final IdleCores idle;
+
   private final Peers peers;
   private final Map<Integer, ResidentShard> shards;
   private final Scheduler loop;
@@ -71,12 +73,14 @@ final class Participant {
       Peers peers,
       AttemptState state,
       long origin,
+      IdleCores idle,
       Map<Integer, ResidentShard> shards,
       Scheduler loop,
       Machine machine,
       Borrower.ShardOpener opener) {
     this.state = state;
     this.origin = origin;
+    this.idle = idle;
     this.opener = opener;
     this.peers = peers;
     this.shards = shards;
@@ -246,6 +250,7 @@ final class Participant {
               return task;
             });
     tasks = lender.run(busy);
+    idle.pauseFor(tasks);
     CompletableFuture<Outcome> ran = tasks;
     if (waits) {
       Lender current = lender;
@@ -407,6 +412,7 @@ final class Participant {
   }
 
   void end() {
+    idle.end();
     for (ResidentShard shard : supersede().values()) {
       machine.mailThread().execute(shard::close);
     }

@@ -1,5 +1,6 @@
 package coref.workers.executor;
 
+import coref.dataflow.Precomputations;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -248,20 +249,22 @@ public final class Worker implements RpcServer.RpcHandler {
       before = newest().filter(attempt -> state.continues(attempt.state())).orElse(null);
     }
     long origin = before == null ? view.id.attempt() : before.origin;
+    IdleCores idle = before == null ? idleCores() : before.idle;
     Map<Integer, ResidentShard> held = before == null ? new TreeMap<>() : before.supersede();
     attempts.values().remove(before);
     end(attempt -> attempt.id().term() != term);
-    Map<Integer, ResidentShard> shards = takeShards(state, peers.self(), held, segments, origin);
+    Map<Integer, ResidentShard> shards = takeShards(state, peers.self(), held, segments, origin, idle);
     held.values().forEach(shard -> machine.mailThread().execute(shard::close));
     Participant attempt =
         new Participant(
             peers,
             state,
             origin,
+            idle,
             shards,
             loop,
             machine,
-            (shard, files) -> open(view, origin, shard, files));
+            (shard, files) -> open(view, origin, idle, shard, files));
     attempts.put(view.id.attempt(), attempt);
     machine.setModelSource(view.parentInRow(peers.self()));
     if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {
@@ -271,19 +274,25 @@ public final class Worker implements RpcServer.RpcHandler {
     return before == null ? completedFuture(new Outcome()) : attempt.rewindShards();
   }
 
+  /** Their cache takes only what leaves half of the budget to inboxes and writes. */
+  private IdleCores idleCores() {
+    long half = machine.heapBytes() / LIVE_DIVISOR / 2;
+    return new IdleCores(machine, new Precomputations(liveBudget.left(), half));
+  }
+
   /** This node's shards in a view. Those that it can go on with are taken out of the held ones. */
   private Map<Integer, ResidentShard> takeShards(
       AttemptState state,
       int self,
       Map<Integer, ResidentShard> held,
       ByteReader segments,
-      long origin) {
+      long origin, IdleCores idle) {
     Map<Integer, ResidentShard> shards = new TreeMap<>();
     while (segments.hasMore()) {
       int shard = segments.count();
       byte[] files = segments.bytes();
       boolean known = held.containsKey(shard) && held.get(shard).isBasedOn(files);
-      shards.put(shard, known ? held.remove(shard) : open(state.view(), origin, shard, files));
+      shards.put(shard, known ? held.remove(shard) : open(state.view(), origin, idle, shard, files));
     }
     for (int shard : state.view().shardsOf(self).toArray()) {
       if (!shards.containsKey(shard) && held.containsKey(shard)) {
@@ -297,14 +306,15 @@ public final class Worker implements RpcServer.RpcHandler {
     return shards;
   }
 
-  private ResidentShard open(View view, long origin, int shard, byte[] segments) {
+  private ResidentShard open(View view, long origin, IdleCores idle, int shard, byte[] segments) {
     List<Segment> base = Segment.read(new ByteReader(segments));
     Sharding sharding = view.sharding();
     ResidentShard.Rows rows =
         (stage, earlier, mail) -> {
           running.add(origin);
           try {
-            return machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
+            ShardTask task = new ShardTask(stage, sharding, shard, base);
+return idle.cache.host(() -> machine.run(task, earlier, mail));
           } finally {
             running.remove(origin);
           }

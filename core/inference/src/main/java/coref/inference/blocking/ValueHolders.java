@@ -1,5 +1,6 @@
 package coref.inference.blocking;
 
+import java.util.function.LongPredicate;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
@@ -19,7 +20,7 @@ import java.util.stream.LongStream;
 /**
  * Lists the names and identifiers of a shard's mentions, so that the holders of a value that turns
  * common are found without reading any text. Whoever stores a mention's summary takes it from
- * {@link #summarize}.
+ * {@link #summarize}, or {@linkplain #list lists} its values.
  *
  * <p>A row has what one pass has listed for one bucket. An entry has six bytes: three of the
  * value's hash, and the three that follow the bucket in the handle. Entries are never removed,
@@ -49,8 +50,19 @@ public final class ValueHolders {
 
   /** Summarizes the mention under the context's model, and lists its values. */
   public Summary summarize(long handle, Mention mention) {
-    long holder = (handle >>> OMITTED_BITS) << VALUE_BITS;
-    return model.summarize(mention, value -> entries.add(holder | (value & VALUE)));
+    return model.summarize(mention, value -> list(handle, value));
+  }
+
+  /** Lists one of the values that {@link Model#summarize} has given for this mention. */
+  public void list(long handle, long value) {
+    entries.add((handle >>> OMITTED_BITS) << VALUE_BITS | (value & VALUE));
+  }
+
+  /** True of a mention's value if one of these may change its summary, and of a few others. */
+  public static LongPredicate mayBeOneOf(long[] values) {
+    BitSet wanted = new BitSet();
+    LongStream.of(values).forEach(value -> wanted.set((int) (value & VALUE)));
+    return value -> wanted.get((int) (value & VALUE));
   }
 
   /** Stores what has been listed. */
@@ -94,14 +106,13 @@ public final class ValueHolders {
 
   /** The handles of all assigned mentions that have one of the values, and of a few others. */
   public static LongSortedSet find(long[] values, RowReader rows, InferenceTables tables) {
-    BitSet wanted = new BitSet();
-    LongStream.of(values).forEach(value -> wanted.set((int) (value & VALUE)));
+    LongPredicate wanted = mayBeOneOf(values);
     LongSortedSet prefixes = new LongRBTreeSet();
     rows.scan(
         tables.holders(),
         (key, row) -> {
           for (long entry : entriesOf(row)) {
-            if (wanted.get((int) (entry & VALUE))) {
+            if (wanted.test(entry)) {
               prefixes.add(Sharding.colocatedKey(key, (entry >>> VALUE_BITS) << OMITTED_BITS));
             }
           }

@@ -20,13 +20,18 @@ public record NewMention(long handle, long nameKey, long secondaryKey, byte[] su
     this(handle, 0, 0, summary);
   }
 
-  /** Counted against the budget until the task ends. A placeholder gets a home to itself. */
-  public static NewMention chargedTo(long handle, Summary summary, MemoryBudget budget) {
+  /** A placeholder gets a home to itself. */
+  public static NewMention of(long handle, Summary summary) {
     byte[] packed = MoveUnit.pack(summary);
-    budget.reserve(packed.length);
     return summary.isPlaceholder()
         ? new NewMention(handle, handle, 0, packed)
         : new NewMention(handle, summary.nameKey(), summary.secondaryKey(), packed);
+  }
+
+  /** Counts it against the budget until the task ends. */
+  public NewMention chargedTo(MemoryBudget budget) {
+    budget.reserve(summary.length);
+    return this;
   }
 
   public void send(long home, Exchange exchange) {

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import java.util.function.Supplier;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -150,7 +151,7 @@ record EmitIndexDeltasStage(
     }
     boolean done =
         mention != null
-            ? add(mention, now.entity(), combiner)
+            ? add(IndexedMention.of(handle, mention, lookup), now.entity(), combiner)
             : reindex(lookup, handle, indexed, now.entity(), combiner);
     if (!done) {
       shard.put(
@@ -189,19 +190,17 @@ record EmitIndexDeltasStage(
   private static boolean reindex(
       ShardLookup lookup, long handle, long indexed, long entity, DeltaCombiner combiner) {
     return indexed == EntityIds.NONE
-        ? add(lookup.effectiveMention(handle), entity, combiner)
+        ? add(IndexedMention.of(lookup.effectiveMention(handle)), entity, combiner)
         : indexed == entity || move(lookup, handle, indexed, entity, combiner);
   }
 
   /** Returns whether its lists had room for it. */
-  private static boolean add(Mention mention, long to, DeltaCombiner combiner) {
-    MentionReading reading = new MentionReading(mention);
-    combiner.keys.note(reading);
-    ProfileDelta added = ProfileDelta.adding(reading);
-    if (combiner.hasFullList(to, added)) {
+  private static boolean add(IndexedMention added, long to, DeltaCombiner combiner) {
+    combiner.keys.note(added.attributeKeys());
+    if (combiner.hasFullList(to, added.delta())) {
       return false;
     }
-    combiner.add(to, added, true);
+    combiner.add(to, added.delta(), added::readings, true);
     return true;
   }
 
@@ -278,9 +277,13 @@ record EmitIndexDeltasStage(
     }
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
+      add(entity, mention, () -> IndexedMention.readingsOf(mention), textChanged);
+    }
+
+    private void add(long entity, ProfileDelta mention, Supplier<List<List<SearchName>>> readings, boolean textChanged) {
       int terms = mention.terms().length;
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
-        send(entity, mention);
+        send(entity, mention, readings.get());
       } else {
         ProfileDelta.Accumulator sum =
             sums.computeIfAbsent(
@@ -294,10 +297,13 @@ record EmitIndexDeltasStage(
     }
 
     void close() {
-      sums.forEach((key, sum) -> send(key.entity, sum.total(key.names)));
+      sums.forEach((key, sum) -> {
+        ProfileDelta total = sum.total(key.names);
+        send(key.entity, total, IndexedMention.readingsOf(total));
+      });
     }
 
-    private void send(long entity, ProfileDelta mentions) {
+    private void send(long entity, ProfileDelta mentions, List<List<SearchName>> readings) {
       ValueIndex.forEachChange(
           entity,
           mentions,
@@ -305,9 +311,9 @@ record EmitIndexDeltasStage(
           (change, list) -> sendPosting(ValueIndex.DELTAS, list, change));
       Posting posting = new Posting(entity, mentions.mentions());
       LongList lists = new LongArrayList(1);
-      for (NameSpelling spelling : mentions.names()) {
-        for (SearchName name : SearchName.readings(spelling)) {
-          long list = NamePostingList.keyOf(name, spelling.type());
+      for (List<SearchName> ofSpelling : readings) {
+        for (SearchName name : ofSpelling) {
+          long list = NamePostingList.keyOf(name, mentions.spelling().type());
           if (!lists.contains(list)) {
             lists.add(list);
             sendPosting(NameDelta.CHANNEL, list, NameDelta.of(posting, name));

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Precomputations;
 import static coref.dataflow.plan.Plan.await;
 import static coref.dataflow.plan.Plan.discard;
 import static coref.dataflow.plan.Plan.named;
@@ -210,6 +211,11 @@ public final class QueryIndex {
         new QueryIndex(workers.sharding(), resolution, epoch, pass, movableBytes, logged, totals);
     planOf(pass).run(update, workers);
     return update.behind;
+  }
+
+  /** What an {@link #update} needs of each new body, and can be computed ahead. */
+  public static Precomputations.Computation earlyIndexing() {
+    return new IndexedMention.EarlyIndexing();
   }
 
   /** Whether the stage has the first part of an {@link #update}. */

@@ -1,5 +1,7 @@
 package coref.query.postings;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
@@ -33,17 +35,23 @@ public final class AttributeKeyIndex {
     return (int) (key.hash() & 0xFFFFFF);
   }
 
-  /** Takes a mention that enters the query index. */
-  public void note(MentionReading reading) {
-    if (noted.size() >= MAX_KEYS) {
-      return;
+  /** Those of a mention's keys. */
+  public static int[] hashesOf(MentionReading reading) {
+    IntList hashes = new IntArrayList();
+    if (reading.hasAttributesAsSent()) {
+      reading.attributes().forEach(attribute -> hashes.add(hashOf(attribute.key())));
+    } else {
+      MentionAttributes.keysOf(reading.mention()).forEach(key -> hashes.add(hashOf(key)));
     }
-    if (!reading.hasAttributesAsSent()) {
-      MentionAttributes.keysOf(reading.mention()).forEach(key -> noted.add(hashOf(key)));
-      return;
-    }
-    for (MentionReading.Attribute attribute : reading.attributes()) {
-      noted.add(hashOf(attribute.key()));
+    return hashes.toIntArray();
+  }
+
+  /** Takes the {@linkplain #hashesOf hashes} of a mention that enters the query index. */
+  public void note(int[] hashes) {
+    if (noted.size() < MAX_KEYS) {
+      for (int hash : hashes) {
+        noted.add(hash);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package coref.store.worker;
 
+import coref.dataflow.Precomputations.Computation;
+import coref.dataflow.Precomputations;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -25,17 +27,21 @@ import java.util.function.Predicate;
  * <p>The first stage asks for the tables of the search. Those of the query index would push them
  * out of a small cache, and be gone again before their turn. So they wait for the index's first
  * stage, which reads none of them.
+ *
+ * <p>The first stage also schedules the pass's {@link Precomputations}.
  */
 public final class PrefetchingWorkers implements Workers {
   private final Workers workers;
   private final long epoch;
   private final int generation;
   private final Predicate<Stage> beginsIndex;
+  private final List<Computation> ahead;
   private boolean searchRequested;
   private boolean indexRequested;
 
   public PrefetchingWorkers(
-      Workers workers, long epoch, int generation, Predicate<Stage> beginsIndex) {
+      Workers workers, long epoch, int generation, Predicate<Stage> beginsIndex, List<Computation> ahead) {
+    this.ahead = ahead;
     this.beginsIndex = beginsIndex;
     this.workers = workers;
     this.epoch = epoch;
@@ -51,11 +57,11 @@ public final class PrefetchingWorkers implements Workers {
   public Counters run(Stage stage) {
     if (!searchRequested) {
       searchRequested = true;
-      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false));
+      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false, ahead));
     }
     if (!indexRequested && beginsIndex.test(stage)) {
       indexRequested = true;
-      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true));
+      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true, List.of()));
     }
     return workers.run(stage);
   }
@@ -85,7 +91,7 @@ public final class PrefetchingWorkers implements Workers {
         || table.equals(InferenceTables.ID_HISTORIES);
   }
 
-  private record PrefetchingStage(Stage stage, long epoch, int generation, boolean ofIndex)
+  private record PrefetchingStage(Stage stage, long epoch, int generation, boolean ofIndex, List<Computation> ahead)
       implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -99,6 +105,7 @@ public final class PrefetchingWorkers implements Workers {
             rank,
             layers.stream().flatMap(it -> it.rangeOf(table).stream()).distinct().toList());
       }
+      ahead.forEach(Precomputations.current()::schedule);
       stage.run(shard, exchange, counters);
     }
 

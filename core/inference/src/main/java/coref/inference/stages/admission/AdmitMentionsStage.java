@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Precomputations;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -233,6 +234,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
   private static void add(long handle, byte[] body, Shard shard, Counters counters) {
     shard.put(InferenceTables.MENTIONS, handle, body);
     shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
+    Precomputations.current().offer(handle, body);
     counters.add(CounterNames.ADDED, 1);
     counters.add(CounterNames.COMPANIES, companies(body));
     LongMentions.count(body, 1, counters);

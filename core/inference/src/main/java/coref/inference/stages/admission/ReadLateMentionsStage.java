@@ -1,5 +1,8 @@
 package coref.inference.stages.admission;
 
+import coref.model.mentions.Mention;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.Precomputations;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -11,6 +14,7 @@ import coref.inference.stages.commonvalues.DetectCommonValuesStage.PartialSketch
 /**
  * Reads what has arrived while a {@link ReadMentionsStage} ran, and hands that stage's mail on,
  * which stays on its shard. So admission gets all bodies of an id at once, as from one reading.
+ * Those bodies can then be summarized while the rest of the day arrives.
  *
  * @param part how many readings have come before
  */
@@ -22,7 +26,15 @@ record ReadLateMentionsStage(ReadMentionsStage late, int part) implements Stage 
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    handOn(SentBody.CHANNEL, exchange);
+    Precomputations cache = Precomputations.current();
+    exchange.forEach(
+        SentBody.CHANNEL,
+        (key, sent) -> {
+          exchange.send(SentBody.CHANNEL, key, sent);
+          if (Mention.hasBody(new ByteReader(sent.body()))) {
+            cache.offer(key, sent.body());
+          }
+        });
     handOn(SentBody.PARTIES, exchange);
     handOn(PartialSketch.CHANNEL, exchange);
     late.read(shard, exchange, counters, part);

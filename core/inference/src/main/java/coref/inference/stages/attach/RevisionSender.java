@@ -58,7 +58,7 @@ final class RevisionSender {
         || revised.addTo(now.entity(), 1) < most) {
       SummaryRevision.sendAddition(now.entity(), handle, summary, exchange);
     } else {
-      restarted.add(NewMention.chargedTo(handle, summary, exchange.budget()));
+      restarted.add(NewMention.of(handle, summary).chargedTo(exchange.budget()));
     }
   }
 

@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import java.util.function.Supplier;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -41,16 +42,18 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
     List<NewMention> newMentions = new ArrayList<>();
     List<PendingMention.Query> queries = new ArrayList<>();
     ValueHolders holders = new ValueHolders(context, shard);
+    EarlySummaries.Source early = EarlySummaries.sourceFor(context);
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
           if (MentionChange.isNew(row)) {
-            Mention mention = lookup.effectiveMention(handle);
-            Summary summary = holders.summarize(handle, mention);
-            NewSourceDetector.count(handle, mention, model, counters);
-            newMentions.add(NewMention.chargedTo(handle, summary, exchange.budget()));
+            SummarizedMention one = summarize(handle, lookup, model, early, counters);
+            for (long value : one.values()) {
+              holders.list(handle, value);
+            }
+            newMentions.add(one.mention().chargedTo(exchange.budget()));
             if (context.attaching()) {
-              queries.add(PendingMention.Query.of(handle, summary));
+              queries.add(one.query());
             }
           }
           return true;
@@ -62,5 +65,16 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
     } else {
       partitioner.sendAll(exchange);
     }
+  }
+
+  private SummarizedMention summarize(
+      long handle, ShardLookup lookup, Model model, EarlySummaries.Source early, Counters counters) {
+    byte[] body = lookup.isQuarantined(handle) ? null : lookup.rows().get(InferenceTables.MENTIONS, handle);
+    Supplier<Mention> mention = () -> body == null ? lookup.placeholder(handle) : ShardLookup.mentionOf(body);
+    if (NewSourceDetector.isSampled(handle)) {
+      NewSourceDetector.count(handle, mention.get(), model, counters);
+    }
+    SummarizedMention found = body == null ? null : early.take(handle, body);
+    return found != null ? found : SummarizedMention.of(handle, mention.get(), model, context.attaching());
   }
 }

@@ -47,9 +47,14 @@ public final class NewSourceDetector {
 
   private NewSourceDetector() {}
 
+  /** Whether {@link #count} looks at this mention. */
+  public static boolean isSampled(long handle) {
+    return Hashes.of(handle, SAMPLING_INTERVAL) % SAMPLING_INTERVAL == 0;
+  }
+
   /** Counts a new mention. */
   public static void count(long handle, Mention mention, Model model, Counters counters) {
-    if (Hashes.of(handle, SAMPLING_INTERVAL) % SAMPLING_INTERVAL == 0) {
+    if (isSampled(handle)) {
       int kind = model.kindOf(mention);
       if (kind != Model.MAIN_SOURCE) {
         counters.add(ARRIVED + kind, SAMPLING_INTERVAL);
