@@ -59,6 +59,9 @@ final class SimulatedCluster {
   /** Is called when a node is ordered to run a stage. */
   BiConsumer<Node, RunOrder> beforeOrder = (node, order) -> {};
 
+  /** Whether each wait is long enough for all that a node can compute ahead. */
+  boolean fillsWaits;
+
   /** Where tasks find storage; or null for stages that need none. */
   TaskEnvironment environment;
 
@@ -262,6 +265,11 @@ final class SimulatedCluster {
     @Override
     public Executor spareThreads() {
       return process.thread(() -> taskNanos * slowness);
+    }
+
+    @Override
+    public Executor idleThreads() {
+      return fillsWaits ? Runnable::run : work -> {};
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -65,8 +64,7 @@ public final class Precomputations implements AutoCloseable {
   private record Item(Work work, long key, byte[] input) {}
 
   /** It is almost universal, so no sender can choose two bodies that collide. */
-  private static final Hasher64 HASHER =
-      Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
+  private static final Hasher64 HASHER = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
 
   private final AtomicLong freeBytes;
   private final long minFreeBytes;

@@ -1,24 +1,24 @@
 package coref.distributor;
 
-import coref.inference.schema.ResolutionState.ModelRef;
-import coref.store.worker.BlobModelStore;
-import coref.inference.stages.attach.EarlySummaries;
 import coref.dataflow.Precomputations;
-import java.util.List;
 import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
 import coref.distributor.disk.MergeTiming;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.attach.EarlySummaries;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.PrefetchingWorkers;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** How much disk the passes of a {@link BuildAttempt} may use, and so when they merge segments. */
@@ -70,7 +70,11 @@ final class AttemptDiskSpace {
   private Workers prefetchingIfDue(Workers workers) {
     return isDay() && draft.isAtFirstPass()
         ? new PrefetchingWorkers(
-            workers, base.epoch() + 1, base.resolution().generation(), QueryIndex::begins, precomputations())
+            workers,
+            base.epoch() + 1,
+            base.resolution().generation(),
+            QueryIndex::begins,
+            precomputations())
         : workers;
   }
 
@@ -79,7 +83,8 @@ final class AttemptDiskSpace {
     ModelRef model = base.resolution().model();
     return model == null || attempts.callsForExamining()
         ? List.of()
-        : List.of(new EarlySummaries(new BlobModelStore(), model.address()), QueryIndex.earlyIndexing());
+        : List.of(
+            new EarlySummaries(new BlobModelStore(), model.address()), QueryIndex.earlyIndexing());
   }
 
   private boolean isDay() {

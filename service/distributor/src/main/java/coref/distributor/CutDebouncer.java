@@ -14,6 +14,9 @@ import java.util.Optional;
  * Debounces the cut: lets a burst of mentions finish arriving before the log is cut. An epoch that
  * began with a day's first request, or without its last, would cost seconds however little it held.
  * The wait ends once a burst fills an epoch, and the rest arrives while that epoch runs.
+ *
+ * <p>A day's epoch begins before its last cut, and reads the day in parts while it arrives. See
+ * journal/the-idle-core.md.
  */
 final class CutDebouncer {
   /** More than this in one window is a burst. A steady feed stays below. */
@@ -69,6 +72,12 @@ final class CutDebouncer {
   /** Each that turns out too early costs a further stage. */
   static final int MAX_TENTATIVE_CUTS = 3;
 
+  /** The least wait before an early cut. A faster day keeps the cores busy by itself. */
+  static final int WINDOWS_PER_PART = 5;
+
+  /** An early cut adds at least this share of the corpus, since each part costs a barrier. */
+  private static final double MIN_PART_SHARE = IdleSearchScheduler.BURST_SHARE / 2;
+
   /** A feed sends in batches, so one window may have so many times its mean. */
   private static final int FEED_PEAK_FACTOR = 8;
 
@@ -83,6 +92,16 @@ final class CutDebouncer {
   private int tentativeCutsLeft;
   private int windowsLeft;
   private int extraWindows;
+  private int windowsWaited;
+
+  /** Whether the epoch may begin before its last cut. */
+  private boolean mayExtend;
+
+  /** The mentions up to the epoch's latest cut. */
+  private long taken;
+
+  /** Whether the last burst was cut before it paused. It is then a fast feed, and no slow day. */
+  private boolean wasEndless;
 
   /**
    * A window with more arrivals than this is not quiet. It follows the feed that really runs, so
@@ -120,6 +139,7 @@ final class CutDebouncer {
     unwatchedFor = Duration.ZERO;
     retryMillis = 0;
     wasBurst = false;
+    wasEndless = false;
   }
 
   /**
@@ -136,11 +156,15 @@ final class CutDebouncer {
     boolean expected = held.model() != null && held.model().madeFor() > held.mentions();
     boolean begins =
         !expected
-            && search.passes(held.mentions(), shards) == 1
-            && search.isFull(held.mentions() + added, shards)
-            && added >= MIN_LOAD_GROWTH * held.mentions()
+            && mayBeginLoad(added, held.mentions(), shards)
             && goesOn(cut, held.mentions() + added, shards);
     return begins ? EPOCHS_AHEAD * search.fullMentions() * shards : 0;
+  }
+
+  private boolean mayBeginLoad(long added, long held, int shards) {
+    return search.passes(held, shards) == 1
+        && search.isFull(held + added, shards)
+        && added >= MIN_LOAD_GROWTH * held;
   }
 
   /** Whether the burst outlasts the wait, or brings the corpus to most of two full epochs. */
@@ -216,11 +240,24 @@ final class CutDebouncer {
     return !unwatchedFor.isZero() && !window.isZero();
   }
 
+  /** Whether the last cut was taken in the middle of a day, so that another has to follow. */
+  boolean isEarly() {
+    return tentative == TentativeCut.EARLY;
+  }
+
+  /** Goes on with a day of which a predecessor has taken so many mentions, in an early cut. */
+  void continueDay(long mentions) {
+    beginWait(MENTIONS_PER_WINDOW, /* mayBeTentative= */ true);
+    wasBurst = true;
+    taken = mentions;
+    tentative = TentativeCut.EARLY;
+  }
+
   /** What has yet to confirm the last cut, if anything. It is handed out once. */
   Optional<TentativeCut> takeTentative() {
-    Optional<TentativeCut> taken = Optional.ofNullable(tentative);
+    Optional<TentativeCut> last = Optional.ofNullable(tentative);
     tentative = null;
-    return taken;
+    return last;
   }
 
   /**
@@ -244,11 +281,19 @@ final class CutDebouncer {
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
     int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;
     long feed = unwatched == 0 ? 0 : cut.mentionsSince(published) / unwatched;
-    quietMentions = Math.max(MENTIONS_PER_WINDOW, Math.min(steady, FEED_PEAK_FACTOR * feed));
-    tentativeCutsLeft = mayBeTentative ? MAX_TENTATIVE_CUTS : 0;
+    beginWait(
+        Math.max(MENTIONS_PER_WINDOW, Math.min(steady, FEED_PEAK_FACTOR * feed)), mayBeTentative);
+    return awaitPause(published, held, cut, shards, wanted);
+  }
+
+  private void beginWait(long quiet, boolean mayBeTentative) {
+    quietMentions = quiet;
+    mayExtend = mayBeTentative;
+    tentativeCutsLeft = MAX_TENTATIVE_CUTS;
+    taken = 0;
     windowsLeft = MAX_WINDOWS;
     extraWindows = 0;
-    return awaitPause(published, held, cut, shards, wanted);
+    windowsWaited = 0;
   }
 
   private static boolean isFew(long mentions) {
@@ -262,13 +307,23 @@ final class CutDebouncer {
    */
   Optional<Cut> extend(Cut published, long held, Cut last, int shards)
       throws IOException, InterruptedException {
-    Optional<TentativeCut> taken = takeTentative();
-    if (taken.isEmpty() || taken.get().isFinal()) {
+    boolean wasEarly = isEarly();
+    Optional<TentativeCut> open = takeTentative();
+    if (open.isEmpty()) {
       return Optional.empty();
     }
-    Cut later = awaitLaterCut(published, held, last, shards);
+    if (open.get().isFinal()) {
+      wasEndless = false;
+      return Optional.empty();
+    }
+    Cut later =
+        wasEarly
+            ? awaitPause(published, held, log.cut(last), shards, QUIET_WINDOWS)
+            : awaitLaterCut(published, held, last, shards);
     long waiting = later.mentionsSince(published);
-    if (!isDay(waiting, held, shards) || search.isFull(waiting, shards)) {
+    if (!isDay(waiting, held, shards)
+        || search.isFull(waiting, shards)
+        || mayBeginLoad(waiting, held, shards)) {
       throw new TentativeCut.BurstResumedException(later);
     }
     return Optional.of(later);
@@ -285,7 +340,12 @@ final class CutDebouncer {
   private Cut awaitPause(Cut published, long held, Cut cut, int shards, int wanted)
       throws IOException, InterruptedException {
     long steady = steady(shards);
-    for (int windows = 1; wanted > 0 && windowsLeft-- > 0; windows++) {
+    for (int windows = 1; wanted > 0; windows++) {
+      if (windowsLeft <= 0 && !extendsForSlowDay(cut.mentionsSince(published), held)) {
+        break;
+      }
+      windowsLeft = Math.max(0, windowsLeft - 1);
+      windowsWaited++;
       Thread.sleep(window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
@@ -299,19 +359,50 @@ final class CutDebouncer {
       }
       wasBurst |= arrived > steady;
       wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
-      if (search.isFull(waiting, shards)
-          || (windows >= WINDOWS_TO_BECOME_BURST && waiting <= steady)) {
+      if (search.isFull(waiting, shards)) {
         break;
       }
-      if (wanted == QUIET_WINDOWS - 1 && isDay(waiting, held, shards) && tentativeCutsLeft-- > 0) {
-        Duration rest = window.multipliedBy(wanted);
-        tentative =
-            new TentativeCut(
-                log, cut, rest, time -> quietMentions + arrived * time.dividedBy(window));
-        break;
+      if (windows >= WINDOWS_TO_BECOME_BURST && waiting <= steady) {
+        wanted = 0;
+      } else if (mayExtend && isDay(waiting, held, shards)) {
+        boolean isPart = windows >= WINDOWS_PER_PART && isPart(waiting, held, shards);
+        if (wanted == QUIET_WINDOWS - 1 && (isPart || tentativeCutsLeft-- > 0)) {
+          Duration rest = window.multipliedBy(wanted);
+          tentative =
+              TentativeCut.atPause(
+                  log, cut, rest, time -> quietMentions + arrived * time.dividedBy(window));
+        } else if (isPart && arrived > steady) {
+          tentative = TentativeCut.EARLY;
+        }
+        if (tentative != null) {
+          taken = waiting;
+          return cut;
+        }
       }
     }
+    wasEndless = wanted > 0;
     return cut;
+  }
+
+  /**
+   * Whether what has come since the epoch's latest cut is worth a stage, and may still be a day.
+   */
+  private boolean isPart(long waiting, long held, int shards) {
+    return waiting - taken
+            >= Math.max((double) MIN_TENTATIVE_MENTIONS * shards, MIN_PART_SHARE * held)
+        && waiting < MIN_LOAD_GROWTH * held;
+  }
+
+  /**
+   * Grants one more window to a burst that is fast enough to become a day within the longest wait.
+   * A feed at that rate gets them only once, until it pauses.
+   */
+  private boolean extendsForSlowDay(long waiting, long held) {
+    return !wasEndless
+        && waiting < MIN_LOAD_GROWTH * held
+        && waiting * (MAX_WINDOWS + OVERLOAD_WINDOWS)
+            > IdleSearchScheduler.BURST_SHARE * held * windowsWaited
+        && extraWindows++ < OVERLOAD_WINDOWS;
   }
 
   /** It is neither a load, nor so small that its epoch may begin with the idle search. */

@@ -8,6 +8,7 @@ import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochInput;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -60,21 +61,39 @@ final class EpochStarter {
 
   /**
    * Builds that epoch from the same cut. It was taken after the base was published, so promise 5
-   * holds. Mentions and erasures that have come since are left to the next epoch.
+   * holds. Mentions and erasures that have come since are left to the next epoch, unless the
+   * predecessor was still waiting for the rest of a day.
    */
-  Manifest resume(Manifest base, EpochInput input, long refitRequests) throws IOException {
+  Manifest resume(Manifest base, EpochInput input, long refitRequests)
+      throws IOException, InterruptedException {
     attempts.continuing();
     takeUp(base, input.cut());
     builder.workers().keepForSuccessor(input);
-    Manifest next =
-        builder.build(
-            base,
-            input.cuts().get(0),
-            refitRequests,
-            input.expectedCorpus(),
-            BuildAttempt.Prelude.NONE,
-            input::cutAfter);
-    return ErasureRequests.of(input).countedIn(builder.keepOrders(base, next));
+    Iterator<Cut> cuts = input.cuts().iterator();
+    AttemptInput.LaterCuts rest = restOfDay(base, input);
+    ErasureRequests erasures = ErasureRequests.of(input);
+    Manifest next;
+    try {
+      next =
+          builder.build(
+              base,
+              cuts.next(),
+              refitRequests,
+              input.expectedCorpus(),
+              BuildAttempt.Prelude.NONE,
+              last -> cuts.hasNext() ? Optional.of(cuts.next()) : rest.after(last));
+    } catch (TentativeCut.BurstResumedException e) {
+      next = build(base, base, e.cut, refitRequests, erasures);
+    }
+    return erasures.countedIn(builder.keepOrders(base, next));
+  }
+
+  private AttemptInput.LaterCuts restOfDay(Manifest base, EpochInput input) {
+    if (!input.endsEarly()) {
+      return AttemptInput.LaterCuts.NONE;
+    }
+    debouncer.continueDay(input.cut().mentionsSince(base.cut()));
+    return lateRequests(base, input);
   }
 
   private void takeUp(Manifest base, Cut cut) {
@@ -102,13 +121,16 @@ final class EpochStarter {
     boolean ordinary = base.equals(published) && attempts.current().failures() == 0;
     boolean inBase = BaseLoad.isExpected(base, storage);
     if (!inBase || !debouncer.cameDuringLastEpoch(base.cut(), cut, shards)) {
-      cut = debouncer.awaitCut(base.cut(), held, cut, shards, ordinary && !inBase);
+      // Only an epoch's first pass can take further cuts, and retries would come before it.
+      boolean mayExtend = ordinary && !inBase && base.resolution().quarantine().pending() == 0;
+      cut = debouncer.awaitCut(base.cut(), held, cut, shards, mayExtend);
     }
     while (true) {
       long expectedCorpus =
           inBase ? 0 : debouncer.expectedCorpus(base.cut(), base.resolution(), cut, shards);
       takeUp(base, cut);
-      EpochInput input = erasures.inputOf(base, cut, expectedCorpus);
+      EpochInput input =
+          erasures.inputOf(base, cut, expectedCorpus).endingEarly(debouncer.isEarly());
       if (base.equals(published)) {
         builder.workers().keepForSuccessor(input);
       }
@@ -134,7 +156,9 @@ final class EpochStarter {
     }
   }
 
-  /** Takes in what arrives during the first stage, and notes each further cut for a successor. */
+  /**
+   * Takes in what arrives while the first stages read, and notes each further cut for a successor.
+   */
   private AttemptInput.LaterCuts lateRequests(Manifest base, EpochInput first) {
     EpochInput[] input = {first};
     return last -> {
@@ -143,7 +167,7 @@ final class EpochStarter {
               base.cut(), base.resolution().mentions(), last, base.sharding().shards());
       if (later.isPresent()) {
         takeUp(base, later.get());
-        input[0] = input[0].extendedTo(later.get());
+        input[0] = input[0].extendedTo(later.get()).endingEarly(debouncer.isEarly());
         builder.workers().amendKept(input[0]);
       }
       return later;

@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
@@ -9,7 +10,10 @@ import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutDebouncerTest {
   private static final Duration WINDOW = Duration.ofMillis(1);
@@ -73,6 +78,54 @@ class CutDebouncerTest {
     }
     assertThat(cut).isEqualTo(cutAt(61_000));
     assertThat(debouncer.takeTentative()).isEmpty();
+  }
+
+  /** 12 nodes hold 36 million, and get 1.08 million in 8 to 30 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 50, 75, 125, 150})
+  void aSlowDayIsOneEpochOfWhichLittleIsLeftToReadAtItsEnd(int windows) throws Exception {
+    long day = 1_080_000;
+    CutDebouncer debouncer =
+        over(LongStream.iterate(0, it -> it + 1).map(it -> it < windows ? day / windows : 0));
+
+    List<Long> cuts = cutsOfEpoch(debouncer, 36_000_000, 48);
+
+    assertThat(cuts).hasSizeBetween(4, 6).last().isEqualTo(day);
+    assertThat(cuts.get(cuts.size() - 2)).isGreaterThan(day * 3 / 4);
+  }
+
+  @Test
+  void aFastFeedIsTakenForASlowDayOnlyOnce() throws Exception {
+    CutDebouncer debouncer = over(LongStream.generate(() -> 4_000));
+    int longest = CutDebouncer.MAX_WINDOWS + CutDebouncer.OVERLOAD_WINDOWS;
+
+    List<Long> cuts = cutsOfEpoch(debouncer, 36_000_000, 48);
+    // One more look at the log follows the reading of each part.
+    assertThat(cuts).last().isEqualTo(4_000L * (longest + cuts.size() - 1));
+    for (int epoch = 0; epoch < 3; epoch++) {
+      debouncer.published(WINDOW.multipliedBy(20));
+      assertThat(cutsOfEpoch(debouncer, 36_000_000, 48))
+          .containsExactly(4_000L * CutDebouncer.MAX_WINDOWS);
+    }
+  }
+
+  @Test
+  void aFeedThatIsTooSlowToBecomeADayIsNotWaitedForLonger() throws Exception {
+    assertThat(cutsOfEpoch(over(LongStream.generate(() -> 2_000)), 36_000_000, 48))
+        .containsExactly(2_000L * CutDebouncer.MAX_WINDOWS);
+  }
+
+  @Test
+  void aDayThatTurnsOutToBeginALoadBeginsItsEpochAgain() throws Exception {
+    CutDebouncer debouncer =
+        new CutDebouncer(
+            new GrowingLog(
+                LongStream.iterate(0, it -> it + 1).map(it -> it < 20 ? 1_000 : 0).iterator()),
+            WINDOW,
+            InferenceSettings.STANDARD.withFullMentions(25_000));
+
+    assertThatThrownBy(() -> cutsOfEpoch(debouncer, 95_000, 4))
+        .isInstanceOf(TentativeCut.BurstResumedException.class);
   }
 
   @Test
@@ -238,6 +291,17 @@ class CutDebouncerTest {
   private static CutDebouncer over(LongStream arrivals) {
     return new CutDebouncer(
         new GrowingLog(arrivals.iterator()), WINDOW, InferenceSettings.STANDARD);
+  }
+
+  /** The mentions up to each cut of one epoch. */
+  private static List<Long> cutsOfEpoch(CutDebouncer debouncer, long held, int shards)
+      throws Exception {
+    List<Long> cuts = new ArrayList<>();
+    Optional<Cut> cut = Optional.of(debouncer.awaitCut(Cut.EMPTY, held, cutAt(0), shards, true));
+    for (; cut.isPresent(); cut = debouncer.extend(Cut.EMPTY, held, cut.get(), shards)) {
+      cuts.add(cut.get().mentionsSince(Cut.EMPTY));
+    }
+    return cuts;
   }
 
   private static long taken(CutDebouncer debouncer, long waiting) throws Exception {

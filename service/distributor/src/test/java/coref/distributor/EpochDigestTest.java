@@ -43,12 +43,22 @@ final class EpochDigestTest {
   private String step;
   private boolean isFinished;
 
+  /**
+   * @param cachedHalves for how many halves of the mentions the results are computed ahead
+   */
   @ParameterizedTest
-  @CsvSource({"one-pass, 1000000, 1", "several-passes, 80, 3"})
-  void everyEpochHasItsCommittedDigests(String name, long passMentions, int threads)
-      throws Exception {
+  @CsvSource({
+    "one-pass, 1000000, 1, 0",
+    "several-passes, 80, 3, 0",
+    "one-pass, 1000000, 2, 1",
+    "one-pass, 1000000, 2, 2"
+  })
+  void everyEpochHasItsCommittedDigests(
+      String name, long passMentions, int threads, int cachedHalves) throws Exception {
     replay(
-        InferenceSettings.STANDARD.withFullMentions(passMentions).withSliceMentions(400), threads);
+        InferenceSettings.STANDARD.withFullMentions(passMentions).withSliceMentions(400),
+        threads,
+        cachedHalves);
 
     Path file = DIGESTS.resolve(name + ".txt");
     if ("write".equals(System.getProperty("digests"))) {
@@ -62,7 +72,7 @@ final class EpochDigestTest {
   }
 
   /** Each step is taken just before a snapshot is published, so the next cut holds all of it. */
-  private void replay(InferenceSettings search, int threads) throws Exception {
+  private void replay(InferenceSettings search, int threads, int cachedHalves) throws Exception {
     try (LocalTestEnvironment local = new LocalTestEnvironment(folder, SHARDS);
         ThreadPoolWorkers workers = new ThreadPoolWorkers(local.environment, threads)) {
       FixedCuts history = new FixedCuts(local.storage);
@@ -77,10 +87,20 @@ final class EpochDigestTest {
               isFinished = steps.isEmpty() && snapshot.resolution().settled();
             }
           };
-      try (EpochLoop loop = loop(local, workers, judge, search)) {
+      PrecomputingWorkers cached =
+          new PrecomputingWorkers(
+              workers,
+              local.environment,
+              () ->
+                  history.sent.values().stream()
+                      .filter(it -> (it.id().hashCode() & 1) < cachedHalves)
+                      .toList());
+      try (EpochLoop loop = loop(local, cachedHalves == 0 ? workers : cached, judge, search)) {
         loop.runWhile(() -> !isFinished && loop.status().failuresInARow() == 0);
         assertThat(loop.status().lastError()).as("in the step \"%s\"", step).isNull();
       }
+      assertThat(cached.summariesFound).isGreaterThanOrEqualTo(500L * cachedHalves);
+      assertThat(cached.indexEntriesFound).isGreaterThanOrEqualTo(2000L * cachedHalves);
     }
   }
 

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects a row's mail of one stage for the nodes of one column. Each of those is sent one batch at a time,
- * since the mail of all rows may be for the same node. Used on the event loop only.
+ * Collects a row's mail of one stage for the nodes of one column. Each of those is sent one batch
+ * at a time, since the mail of all rows may be for the same node. Used on the event loop only.
  */
 final class Relay {
   private final View view;

@@ -1,10 +1,10 @@
 package coref.workers.executor;
 
-import coref.dataflow.Precomputations;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import coref.dataflow.Precomputations;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -253,7 +253,8 @@ public final class Worker implements RpcServer.RpcHandler {
     Map<Integer, ResidentShard> held = before == null ? new TreeMap<>() : before.supersede();
     attempts.values().remove(before);
     end(attempt -> attempt.id().term() != term);
-    Map<Integer, ResidentShard> shards = takeShards(state, peers.self(), held, segments, origin, idle);
+    Map<Integer, ResidentShard> shards =
+        takeShards(state, peers.self(), held, segments, origin, idle);
     held.values().forEach(shard -> machine.mailThread().execute(shard::close));
     Participant attempt =
         new Participant(
@@ -286,13 +287,15 @@ public final class Worker implements RpcServer.RpcHandler {
       int self,
       Map<Integer, ResidentShard> held,
       ByteReader segments,
-      long origin, IdleCores idle) {
+      long origin,
+      IdleCores idle) {
     Map<Integer, ResidentShard> shards = new TreeMap<>();
     while (segments.hasMore()) {
       int shard = segments.count();
       byte[] files = segments.bytes();
       boolean known = held.containsKey(shard) && held.get(shard).isBasedOn(files);
-      shards.put(shard, known ? held.remove(shard) : open(state.view(), origin, idle, shard, files));
+      shards.put(
+          shard, known ? held.remove(shard) : open(state.view(), origin, idle, shard, files));
     }
     for (int shard : state.view().shardsOf(self).toArray()) {
       if (!shards.containsKey(shard) && held.containsKey(shard)) {
@@ -314,7 +317,7 @@ public final class Worker implements RpcServer.RpcHandler {
           running.add(origin);
           try {
             ShardTask task = new ShardTask(stage, sharding, shard, base);
-return idle.cache.host(() -> machine.run(task, earlier, mail));
+            return idle.cache.host(() -> machine.run(task, earlier, mail));
           } finally {
             running.remove(origin);
           }

@@ -1,6 +1,5 @@
 package coref.inference.blocking;
 
-import java.util.function.LongPredicate;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
@@ -15,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.BitSet;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**

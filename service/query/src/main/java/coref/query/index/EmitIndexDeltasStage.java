@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import java.util.function.Supplier;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -18,7 +17,6 @@ import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Summary;
-import coref.model.features.MentionReading;
 import coref.model.mentions.Mention;
 import coref.query.index.NamePostingList.NameDelta;
 import coref.query.names.NameSpelling;
@@ -33,6 +31,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The query index's first stage. Each changed mention is reported to the entity that it left and
@@ -280,7 +279,11 @@ record EmitIndexDeltasStage(
       add(entity, mention, () -> IndexedMention.readingsOf(mention), textChanged);
     }
 
-    private void add(long entity, ProfileDelta mention, Supplier<List<List<SearchName>>> readings, boolean textChanged) {
+    private void add(
+        long entity,
+        ProfileDelta mention,
+        Supplier<List<List<SearchName>>> readings,
+        boolean textChanged) {
       int terms = mention.terms().length;
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
         send(entity, mention, readings.get());
@@ -297,10 +300,11 @@ record EmitIndexDeltasStage(
     }
 
     void close() {
-      sums.forEach((key, sum) -> {
-        ProfileDelta total = sum.total(key.names);
-        send(key.entity, total, IndexedMention.readingsOf(total));
-      });
+      sums.forEach(
+          (key, sum) -> {
+            ProfileDelta total = sum.total(key.names);
+            send(key.entity, total, IndexedMention.readingsOf(total));
+          });
     }
 
     private void send(long entity, ProfileDelta mentions, List<List<SearchName>> readings) {

@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import coref.dataflow.Precomputations;
 import static coref.dataflow.plan.Plan.await;
 import static coref.dataflow.plan.Plan.discard;
 import static coref.dataflow.plan.Plan.named;
@@ -10,6 +9,7 @@ import static coref.dataflow.plan.Plan.stopIf;
 import static coref.dataflow.plan.Plan.when;
 
 import coref.dataflow.Counters;
+import coref.dataflow.Precomputations;
 import coref.dataflow.RowReader;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;

@@ -1,7 +1,5 @@
 package coref.query.postings;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
@@ -10,6 +8,8 @@ import coref.inference.schema.IndexTables;
 import coref.model.features.AttributeKey;
 import coref.model.features.MentionAttributes;
 import coref.model.features.MentionReading;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -3,7 +3,6 @@ package coref.store.worker;
 import coref.store.log.Cut;
 import java.io.Serializable;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -15,17 +14,23 @@ import java.util.stream.Stream;
  * @param expectedCorpus the size to make a new model for, or 0
  * @param erasures how many had been requested before the cut was taken, which so holds them all
  * @param purges the same for requested purges
+ * @param endsEarly whether the last cut was taken in the middle of a day, so that more will follow
  */
-public record EpochInput(long base, List<Cut> cuts, long expectedCorpus, long erasures, long purges)
+public record EpochInput(
+    long base, List<Cut> cuts, long expectedCorpus, long erasures, long purges, boolean endsEarly)
     implements Serializable {
+
+  public EpochInput(long base, List<Cut> cuts, long expectedCorpus, long erasures, long purges) {
+    this(base, cuts, expectedCorpus, erasures, purges, /* endsEarly= */ false);
+  }
 
   /** The last, which holds the others. */
   public Cut cut() {
     return cuts.get(cuts.size() - 1);
   }
 
-  public Optional<Cut> cutAfter(Cut earlier) {
-    return cuts.stream().skip(cuts.lastIndexOf(earlier) + 1).findFirst();
+  public EpochInput endingEarly(boolean early) {
+    return new EpochInput(base, cuts, expectedCorpus, erasures, purges, early);
   }
 
   public EpochInput extendedTo(Cut later) {

@@ -1,10 +1,10 @@
 package coref.store.worker;
 
-import coref.dataflow.Precomputations.Computation;
-import coref.dataflow.Precomputations;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Precomputations;
+import coref.dataflow.Precomputations.Computation;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
@@ -40,7 +40,11 @@ public final class PrefetchingWorkers implements Workers {
   private boolean indexRequested;
 
   public PrefetchingWorkers(
-      Workers workers, long epoch, int generation, Predicate<Stage> beginsIndex, List<Computation> ahead) {
+      Workers workers,
+      long epoch,
+      int generation,
+      Predicate<Stage> beginsIndex,
+      List<Computation> ahead) {
     this.ahead = ahead;
     this.beginsIndex = beginsIndex;
     this.workers = workers;
@@ -57,11 +61,13 @@ public final class PrefetchingWorkers implements Workers {
   public Counters run(Stage stage) {
     if (!searchRequested) {
       searchRequested = true;
-      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false, ahead));
+      return workers.run(
+          new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false, ahead));
     }
     if (!indexRequested && beginsIndex.test(stage)) {
       indexRequested = true;
-      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true, List.of()));
+      return workers.run(
+          new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true, List.of()));
     }
     return workers.run(stage);
   }
@@ -91,7 +97,8 @@ public final class PrefetchingWorkers implements Workers {
         || table.equals(InferenceTables.ID_HISTORIES);
   }
 
-  private record PrefetchingStage(Stage stage, long epoch, int generation, boolean ofIndex, List<Computation> ahead)
+  private record PrefetchingStage(
+      Stage stage, long epoch, int generation, boolean ofIndex, List<Computation> ahead)
       implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {

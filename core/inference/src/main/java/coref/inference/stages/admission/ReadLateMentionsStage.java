@@ -1,15 +1,15 @@
 package coref.inference.stages.admission;
 
-import coref.model.mentions.Mention;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.Precomputations;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Precomputations;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.stages.commonvalues.DetectCommonValuesStage.PartialSketch;
+import coref.model.mentions.Mention;
 
 /**
  * Reads what has arrived while a {@link ReadMentionsStage} ran, and hands that stage's mail on,

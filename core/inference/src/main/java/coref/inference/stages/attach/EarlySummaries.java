@@ -2,7 +2,6 @@ package coref.inference.stages.attach;
 
 import coref.dataflow.Precomputations;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
@@ -11,7 +10,6 @@ import coref.model.Model;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongPredicate;
-import java.util.function.UnaryOperator;
 
 /**
  * Summarizes a day's bodies ahead of {@link SummarizeMentionsStage}, under the model that the epoch
@@ -30,7 +28,8 @@ public record EarlySummaries(ModelStore models, String modelAddress)
   public Precomputations.RowFunction open() {
     Model model = models.load(modelAddress);
     return (handle, body) ->
-        SummarizedMention.of(handle, ShardLookup.mentionOf(body), model, /* withQuery= */ true).toBytes();
+        SummarizedMention.of(handle, ShardLookup.mentionOf(body), model, /* withQuery= */ true)
+            .toBytes();
   }
 
   static Source sourceFor(RoundContext context) {
@@ -62,6 +61,8 @@ public record EarlySummaries(ModelStore models, String modelAddress)
     long[] values = now.commonValues().differences(early.commonValues());
     // A summary does not list the stem that its name is not cut to while that stem is common.
     boolean anyDropped = Arrays.stream(values).anyMatch(it -> now.commonValues().count(it) == 0);
-    return anyDropped || !now.differsOnlyInCommonValues(early) ? Optional.empty() : Optional.of(values);
+    return anyDropped || !now.differsOnlyInCommonValues(early)
+        ? Optional.empty()
+        : Optional.of(values);
   }
 }

@@ -1,6 +1,5 @@
 package coref.inference.stages.attach;
 
-import java.util.function.Supplier;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -14,10 +13,10 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.superentities.NewMention;
 import coref.model.Model;
-import coref.model.Summary;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Summarizes the new mentions, so that text never moves again. If the epoch {@linkplain
@@ -68,13 +67,21 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
   }
 
   private SummarizedMention summarize(
-      long handle, ShardLookup lookup, Model model, EarlySummaries.Source early, Counters counters) {
-    byte[] body = lookup.isQuarantined(handle) ? null : lookup.rows().get(InferenceTables.MENTIONS, handle);
-    Supplier<Mention> mention = () -> body == null ? lookup.placeholder(handle) : ShardLookup.mentionOf(body);
+      long handle,
+      ShardLookup lookup,
+      Model model,
+      EarlySummaries.Source early,
+      Counters counters) {
+    byte[] body =
+        lookup.isQuarantined(handle) ? null : lookup.rows().get(InferenceTables.MENTIONS, handle);
+    Supplier<Mention> mention =
+        () -> body == null ? lookup.placeholder(handle) : ShardLookup.mentionOf(body);
     if (NewSourceDetector.isSampled(handle)) {
       NewSourceDetector.count(handle, mention.get(), model, counters);
     }
     SummarizedMention found = body == null ? null : early.take(handle, body);
-    return found != null ? found : SummarizedMention.of(handle, mention.get(), model, context.attaching());
+    return found != null
+        ? found
+        : SummarizedMention.of(handle, mention.get(), model, context.attaching());
   }
 }
