@@ -3,6 +3,7 @@ package coref.workers;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.Hashes;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EarlySegments;
 import coref.workers.protocol.ObjectCodec;
 import java.io.Serializable;
 import java.lang.reflect.Field;
@@ -33,7 +34,9 @@ final class Fingerprints {
   }
 
   private static long ofValue(Object value) {
-    if (value == null) {
+    // A request follows the free space, which each distributor measures anew, and changes no
+    // result.
+    if (value == null || value instanceof EarlySegments.Request) {
       return 0;
     } else if (value instanceof String text) {
       Matcher address = MODEL_ADDRESS.matcher(text);

@@ -7,6 +7,7 @@ import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
 import coref.distributor.disk.MergeTiming;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.attach.EarlySummaries;
@@ -15,7 +16,10 @@ import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
+import coref.store.worker.EarlySegments;
+import coref.store.worker.EarlyWritingWorkers;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.PrefetchingWorkers;
 import java.util.List;
@@ -59,7 +63,8 @@ final class AttemptDiskSpace {
 
   /** The workers of a new pass, which measure the free space along with their stages. */
   Pipeline beginPass(Workers workers) {
-    FreeSpaceMeasuringWorkers measuring = diskBudget.measuring(prefetchingIfDue(workers));
+    FreeSpaceMeasuringWorkers measuring =
+        diskBudget.measuring(prefetchingIfDue(writingEarlyIfDue(workers)));
     Pipeline pipeline = new Pipeline(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);
     allowance = null;
@@ -85,6 +90,18 @@ final class AttemptDiskSpace {
         ? List.of()
         : List.of(
             new EarlySummaries(new BlobModelStore(), model.address()), QueryIndex.earlyIndexing());
+  }
+
+  /** The query index changes no table of the search, so those are final once it has begun. */
+  private Workers writingEarlyIfDue(Workers workers) {
+    TableFamily family =
+        TableFamily.of(InferenceTables.of(base.resolution().generation()).entities().id());
+    return isDay() && draft.isAtFirstPass()
+        ? new EarlyWritingWorkers(
+            workers,
+            QueryIndex::begins,
+            () -> new EarlySegments.Request(base.epoch() + 1, merging().adapt(limits()), family))
+        : workers;
   }
 
   private boolean isDay() {

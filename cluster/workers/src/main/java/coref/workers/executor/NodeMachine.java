@@ -8,6 +8,7 @@ import coref.coordination.process.TaskWatchdog;
 import coref.coordination.process.WorkerPriority;
 import coref.dataflow.Packet;
 import coref.rpc.RpcClient.PeerAddress;
+import coref.store.worker.EarlySegments;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.store.worker.TaskEnvironment;
@@ -106,7 +107,8 @@ final class NodeMachine implements Machine {
   public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
     warmup.stop();
     WorkerPriority.applyToTaskThread();
-    if (task.stage().waitsForStorage()) {
+    boolean endsPass = task.stage().waitsForStorage() && !EarlySegments.areWrittenBy(task.stage());
+    if (endsPass) {
       WorkerPriority.applyAtEndOfPass(() -> ThreadPools.cpuNanosWith(mailThread));
     }
     heap.onTaskBegun();
@@ -115,7 +117,7 @@ final class NodeMachine implements Machine {
       return task.run(environment, earlier, received);
     } finally {
       guard.cancel(false);
-      heap.onTaskEnded(task.stage().waitsForStorage());
+      heap.onTaskEnded(endsPass);
     }
   }
 

@@ -276,8 +276,25 @@ final class Participant {
         .thenApply(
             own -> {
               log.onMailDelivered(id().attempt(), number, stage, own);
+              if (!own.failed()) {
+                writeEarlySegments(number);
+              }
               return own;
             });
+  }
+
+  /** Uses the wait at this stage's barrier. A shard that is begun by the next order is finished. */
+  private void writeEarlySegments(int stage) {
+    List<ResidentShard> due =
+        shards.values().stream().filter(ResidentShard::hasEarlySegmentsDue).toList();
+    Runnable write =
+        () ->
+            due.stream()
+                .takeWhile(shard -> shard.furthestStage() == stage)
+                .forEach(ResidentShard::writeEarlySegments);
+    for (int core = 0; core < Math.min(machine.coreCount(), due.size()); core++) {
+      machine.spareThreads().execute(write);
+    }
   }
 
   /**

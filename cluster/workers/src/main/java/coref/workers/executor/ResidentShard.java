@@ -5,6 +5,7 @@ import coref.dataflow.Packet;
 import coref.dataflow.Stage;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteWriter;
+import coref.store.worker.EarlySegments;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.workers.protocol.Mail;
@@ -74,6 +75,9 @@ final class ResidentShard {
   private final NavigableMap<Integer, Long> ordered = new ConcurrentSkipListMap<>();
 
   private final Map<Integer, Long> cpuNanosOfStages = new ConcurrentHashMap<>();
+
+  /** Each view has its own. It is replaced under this shard's lock. */
+  private volatile EarlySegments early = new EarlySegments();
 
   // Guarded by this.
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
@@ -158,6 +162,8 @@ final class ResidentShard {
     if (running != null && !ordered.containsKey(running.stage)) {
       abandonRun();
     }
+    early.close();
+    early = new EarlySegments();
     writes.truncate(endWrite);
     tablesOfWrites.subList(endWrite, tablesOfWrites.size()).clear();
     int reached = furthestStage();
@@ -306,7 +312,7 @@ final class ResidentShard {
     Outcome outcome = new Outcome();
     outcome.bytesReceived = run.received.stream().mapToLong(packet -> packet.bytes().length).sum();
     try {
-      ShardTask.Result result = rows.run(stage, run.earlier, run.received);
+      ShardTask.Result result = early.host(() -> rows.run(stage, run.earlier, run.received));
       synchronized (results) {
         endRun(run);
         if (!run.abandoned) {
@@ -320,6 +326,30 @@ final class ResidentShard {
         throw e;
       }
     }
+  }
+
+  boolean hasEarlySegmentsDue() {
+    return early.isDue();
+  }
+
+  /** It may run beside a task, so it reads no spilled writes: they would take further memory. */
+  void writeEarlySegments() {
+    early.write(
+        (stage, tables) ->
+            writesInHeap(tables).ifPresent(earlier -> rows.run(stage, earlier, List.of())));
+  }
+
+  private synchronized Optional<List<StageWrites>> writesInHeap(TableSet tables) {
+    int[] places = placesOfWrites(tables);
+    return IntStream.of(places).allMatch(writes::isInHeap)
+        ? Optional.of(IntStream.of(places).mapToObj(writes::read).map(StageWrites::new).toList())
+        : Optional.empty();
+  }
+
+  private synchronized int[] placesOfWrites(TableSet tables) {
+    return IntStream.range(0, tablesOfWrites.size())
+        .filter(place -> tablesOfWrites.get(place).intersects(tables))
+        .toArray();
   }
 
   private Done store(ShardTask.Result result, Outcome outcome) {
@@ -391,10 +421,7 @@ final class ResidentShard {
    * ended, or if that is more than so many bytes.
    */
   synchronized Optional<Loan> copyTask(int stage, TableSet tables, long maxBytes) {
-    int[] needed =
-        IntStream.range(0, tablesOfWrites.size())
-            .filter(place -> tablesOfWrites.get(place).intersects(tables))
-            .toArray();
+    int[] needed = placesOfWrites(tables);
     boolean underWay = running != null && running.stage == stage;
     long mailBytes =
         underWay
@@ -473,6 +500,7 @@ final class ResidentShard {
   synchronized void close() {
     closed = true;
     abandonRun();
+    early.close();
     writes.close();
     sent.close();
     inboxes.values().forEach(inbox -> inbox.chunks.close());

@@ -89,6 +89,10 @@ final class SpillBuffer {
     return read(0, size());
   }
 
+  synchronized boolean isInHeap(int index) {
+    return chunks.get(index).inHeap != null;
+  }
+
   synchronized int length(int index) {
     return chunks.get(index).length;
   }
