@@ -8,9 +8,10 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
- * Limits the IDF of a mention's address, postcode, phone and e-mail address by how many mentions of
- * many different parties give them, as those of an agent's clients do. The {@link CommonValues}
- * have the counts. A street or a town is at least as common as any house in it.
+ * Limits the IDF of a mention's address, postcode, phone, e-mail address and employer by how many
+ * mentions of many different parties give them, as those of an agent's clients do. The {@link
+ * CommonValues} have the counts. A street or a town is at least as common as any house in it, and a
+ * word as the name that has it.
  */
 final class CommonContacts implements IdfLimit {
   private static final Set<String> PLACES =
@@ -36,11 +37,9 @@ final class CommonContacts implements IdfLimit {
     }
     CommonContacts limits = new CommonContacts(common, weights);
     for (TokenizedField field : fields) {
-      for (int t = 0; t < field.tokens().length && field.isContact(); t++) {
-        long count = field.isContact(t) ? limits.count(field.tokens()[t]) : 0;
-        limits.anyListed |= count > 0;
-        limits.inPlace = Math.max(limits.inPlace, PLACES.contains(field.key()) ? count : 0);
-      }
+      long count = limits.highestCount(field);
+      limits.anyListed |= count > 0;
+      limits.inPlace = Math.max(limits.inPlace, PLACES.contains(field.key()) ? count : 0);
     }
     return limits.anyListed ? limits : IdfLimit.NONE;
   }
@@ -53,8 +52,8 @@ final class CommonContacts implements IdfLimit {
   /** Gives the hash of each contact among the fields, for the mentions without a code. */
   static void forEachValue(List<TokenizedField> fields, boolean person, LongConsumer consumer) {
     for (TokenizedField field : fields) {
-      for (int t = 0; t < field.tokens().length && field.isContact(); t++) {
-        if (field.isContact(t)) {
+      for (int t = 0; t < field.tokens().length && field.isCounted(); t++) {
+        if (field.isCounted(t)) {
           consumer.accept(valueOf(field.tokens()[t], person, false));
         }
       }
@@ -70,6 +69,14 @@ final class CommonContacts implements IdfLimit {
     return differ[0];
   }
 
+  private long highestCount(TokenizedField field) {
+    long highest = 0;
+    for (int t = 0; field.isCounted() && t < field.tokens().length; t++) {
+      highest = Math.max(highest, field.isCounted(t) ? count(field.tokens()[t]) : 0);
+    }
+    return highest;
+  }
+
   private long count(long token) {
     return common.countBoth(valueOf(token, weights.person(), false));
   }
@@ -82,7 +89,9 @@ final class CommonContacts implements IdfLimit {
   @Override
   public double of(TokenizedField field, int t) {
     long count =
-        field.isContact(t) ? count(field.tokens()[t]) : PLACES.contains(field.key()) ? inPlace : 0;
+        field.isCounted(t)
+            ? count(field.tokens()[t])
+            : PLACES.contains(field.key()) ? inPlace : highestCount(field);
     return count == 0 ? Double.MAX_VALUE : weights.logMentions() - StrictMath.log((double) count);
   }
 }

@@ -29,13 +29,19 @@ import java.util.List;
  *     {@link ContactPoint}. For a contact it is the birth date, the identifier or else the name
  * @param expectedEntities how many entities the model takes to have the name, at least 1; 0 for an
  *     identifier
+ * @param isContact whether it is a contact or an employer
  */
-public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
+public record ValueOccurrence(
+    long value, long entityHint, long expectedEntities, boolean isContact) {
   /**
    * A contact counts as one entity's for each so many of its expected mentions. That is more than
    * an entity has, so a contact is found to be underrated far sooner than a name is.
    */
   private static final int CONTACT_MENTIONS = 24;
+
+  private ValueOccurrence(long value, long entityHint, long expectedEntities) {
+    this(value, entityHint, expectedEntities, false);
+  }
 
   /** The use of its identifier, if it has one, whether or not a model lists that as common. */
   public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
@@ -63,7 +69,8 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
   }
 
   /**
-   * The uses of its addresses, phones and e-mail addresses. A null model expects nothing of any.
+   * The uses of its addresses, phones, e-mail addresses and employers. A null model expects nothing
+   * of any.
    */
   public static List<ValueOccurrence> ofContacts(Mention mention, Model model) {
     MentionReading reading = new MentionReading(mention);
@@ -84,7 +91,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
     List<ValueOccurrence> uses = new ArrayList<>();
     for (TokenizedField field : contacts) {
       for (int t = 0; t < field.tokens().length; t++) {
-        if (field.isContact(t)) {
+        if (field.isCounted(t)) {
           long token = field.tokens()[t];
           double mentions =
               model == null
@@ -96,7 +103,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
           long expected = (long) Math.ceil(mentions / CONTACT_MENTIONS);
           uses.add(
               new ValueOccurrence(
-                  CommonContacts.valueOf(token, person, code != null), bearer, expected));
+                  CommonContacts.valueOf(token, person, code != null), bearer, expected, true));
         }
       }
     }

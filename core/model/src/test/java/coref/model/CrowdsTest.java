@@ -39,7 +39,8 @@ class CrowdsTest {
     LONG_TEXT,
     LONG_TEXT_WITH_ONE_ADDRESS,
     STANDARD_WORDING,
-    AGENTS_CONTACTS
+    AGENTS_CONTACTS,
+    NEW_EMPLOYER
   }
 
   private final TestRegister register = new TestRegister(1);
@@ -101,19 +102,24 @@ class CrowdsTest {
     assertThat(giant.gain(usual)).isGreaterThan(usual.gain(usual) - FixedPoint.NAT).isPositive();
   }
 
-  /** The agent's clients come after the fit, and the service then lists its contacts. */
+  /** An agent's clients or a firm's staff come after the fit, and the service then lists it. */
   private Model fit(Evidence evidence) {
-    boolean later = evidence == Evidence.AGENTS_CONTACTS;
+    Evidence fitted =
+        switch (evidence) {
+          case AGENTS_CONTACTS -> Evidence.RARER_VALUES;
+          case NEW_EMPLOYER -> Evidence.NAME_ALONE;
+          default -> evidence;
+        };
     int namesakes = evidence == Evidence.COMPOUND_NAME ? 200 : NAMESAKES;
     List<Mention> corpus = new ArrayList<>();
     for (int person = 0; person < PEOPLE; person++) {
       for (int filing = 0; filing <= person % 3; filing++) {
-        corpus.add(mention(later ? Evidence.RARER_VALUES : evidence, person, person < namesakes));
+        corpus.add(mention(fitted, person, person < namesakes));
       }
     }
     Model model = TestRegister.fit(corpus);
     Map<Long, Long> listed = new HashMap<>();
-    if (later) {
+    if (fitted != evidence) {
       ValueOccurrence.ofContacts(mention(evidence, 0, true), model)
           .forEach(use -> listed.put(use.value(), 1_000L));
     }
@@ -162,6 +168,7 @@ class CrowdsTest {
         int form = person >= PEOPLE || person < 0 ? 0 : register.random.nextInt(20);
         text = String.join(" ", words.subList(10_000 + 60 * form, 10_060 + 60 * form));
       }
+      case NEW_EMPLOYER -> attrs.put("org", "Wenlock Freight Ltd");
       case AGENTS_CONTACTS -> {
         attrs.put("address", "20 Wenlock Road");
         attrs.put("postcode", "N1 7GU");

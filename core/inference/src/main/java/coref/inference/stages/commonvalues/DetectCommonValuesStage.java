@@ -77,11 +77,12 @@ public record DetectCommonValuesStage(
   private static final int BATCHES_PER_DOUBLING = 32;
 
   /** What one shard has read of a value. */
-  public record PartialSketch(long expected, ValueSketch sketch) {
+  public record PartialSketch(long expected, boolean isContact, ValueSketch sketch) {
     public static final Channel<PartialSketch> CHANNEL =
         Channel.of(
             "value_sketches",
-            (it, out) -> out.varint(it.expected).bytes(it.sketch.toBytes()),
+            (it, out) ->
+                out.varint(2 * it.expected + (it.isContact ? 1 : 0)).bytes(it.sketch.toBytes()),
             PartialSketch::read);
 
     boolean isIdentifier() {
@@ -89,7 +90,8 @@ public record DetectCommonValuesStage(
     }
 
     private static PartialSketch read(ByteReader in) {
-      PartialSketch partial = new PartialSketch(in.varint(), new ValueSketch());
+      long head = in.varint();
+      PartialSketch partial = new PartialSketch(head / 2, head % 2 == 1, new ValueSketch());
       partial.sketch.addAll(in.bytes());
       return partial;
     }
@@ -151,7 +153,8 @@ public record DetectCommonValuesStage(
           byValue
               .computeIfAbsent(
                   use.value(),
-                  absent -> new PartialSketch(use.expectedEntities(), new ValueSketch()))
+                  absent ->
+                      new PartialSketch(use.expectedEntities(), use.isContact(), new ValueSketch()))
               .sketch
               .add(hash, use.entityHint());
         }
@@ -197,7 +200,9 @@ public record DetectCommonValuesStage(
           sent.forEach(partial -> sample.addAll(partial.sketch.toBytes()));
           long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
           double uses = uses(sample);
-          boolean underrated = sample.isShared() && uses >= MIN_EXCESS_FACTOR * expected * growth;
+          // Namesakes among a contact's bearers look like one, and listing it wrongly costs little.
+          boolean shared = sent.get(0).isContact ? sample.mayBeShared() : sample.isShared();
+          boolean underrated = shared && uses >= MIN_EXCESS_FACTOR * expected * growth;
           if (underrated && surges(sample, lowest)) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }

@@ -94,7 +94,7 @@ public final class RecountCommonValues {
           (value, sent) -> {
             ValueSketch sample = new ValueSketch();
             sent.forEach(partial -> sample.addAll(partial.sketch().toBytes()));
-            if (sample.isStillShared()) {
+            if (sample.mayBeShared()) {
               // A name's count is its weight, and another would have its mentions scored anew.
               long count =
                   sent.get(0).isIdentifier()

@@ -76,8 +76,8 @@ final class ValueSketch {
         && bearers() >= Math.max(MIN_IF_ALL_DISTINCT, Math.min(MIN_DISTINCT, entries.size() - 1));
   }
 
-  /** A lower bar, for a value that was found to be shared, so that it does not come and go. */
-  boolean isStillShared() {
+  /** A lower bar. A value that was found to be shared keeps to it, and so does not come and go. */
+  boolean mayBeShared() {
     return bearers() >= MIN_IF_ALL_DISTINCT;
   }
 

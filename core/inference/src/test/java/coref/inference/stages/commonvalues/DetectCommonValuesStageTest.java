@@ -82,7 +82,12 @@ final class DetectCommonValuesStageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"address,20 Wenlock Road", "phone,020 7946 0001", "email,desk@agent.example"})
+  @CsvSource({
+    "address,20 Wenlock Road",
+    "phone,020 7946 0001",
+    "email,desk@agent.example",
+    "org,Depot0 Freight Ltd"
+  })
   void aContactOfManyPartiesIsReportedAndThatOfOneIsNot(String key, String value) {
     List<Mention> own = new ArrayList<>();
     List<Mention> clients = new ArrayList<>();
@@ -92,6 +97,18 @@ final class DetectCommonValuesStageTest {
     }
     assertThat(reported(own, 10_000)).isEmpty();
     assertThat(reported(clients, 10_000)).hasSize(1);
+  }
+
+  @Test
+  void anEmployerIsReportedThoughAQuarterOfItsStaffAreNamesakes() {
+    List<Mention> staff = new ArrayList<>();
+    for (int firm = 0; firm < 100; firm++) {
+      Map<String, String> employer = Map.of("org", word() + " Freight Ltd");
+      for (int i = 0; i < 400; i++) {
+        staff.add(stranger(i % 4 == 0 ? "Wei Wang" : "Maria " + word(), employer));
+      }
+    }
+    assertThat(reported(staff, staff.size())).hasSize(100);
   }
 
   @Test
