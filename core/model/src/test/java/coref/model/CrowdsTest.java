@@ -39,6 +39,8 @@ class CrowdsTest {
     LONG_TEXT,
     LONG_TEXT_WITH_ONE_ADDRESS,
     STANDARD_WORDING,
+    LABELS_OF_TWO_WORDS,
+    LABELS_OF_ONE_WORD,
     AGENTS_CONTACTS,
     NEW_EMPLOYER
   }
@@ -163,10 +165,16 @@ class CrowdsTest {
       case LONG_TEXT_WITH_ONE_ADDRESS -> {
         text = about(own, 70) + (client ? " at 20 Wenlock Road Hoxton Shoreditch N1 7GU" : "");
       }
-      case STANDARD_WORDING -> {
+      case STANDARD_WORDING, LABELS_OF_TWO_WORDS, LABELS_OF_ONE_WORD -> {
         attrs.put("address", (1 + own.nextInt(200)) + " " + draw(own, 0, 5_000) + " Road");
         int form = person >= PEOPLE || person < 0 ? 0 : register.random.nextInt(20);
-        text = String.join(" ", words.subList(10_000 + 60 * form, 10_060 + 60 * form));
+        List<String> wording = words.subList(10_000 + 60 * form, 10_060 + 60 * form);
+        text =
+            switch (evidence) {
+              case LABELS_OF_TWO_WORDS -> filledIn(wording.subList(0, 30), 2);
+              case LABELS_OF_ONE_WORD -> filledIn(wording.subList(0, 15), 1);
+              default -> String.join(" ", wording);
+            };
       }
       case NEW_EMPLOYER -> attrs.put("org", "Wenlock Freight Ltd");
       case AGENTS_CONTACTS -> {
@@ -177,6 +185,16 @@ class CrowdsTest {
       }
     }
     return new Mention("m" + serial++, null, Mention.Type.PERSON, name, attrs, text);
+  }
+
+  /** After each label come one to three words that no other text has. */
+  private String filledIn(List<String> labels, int wordsInALabel) {
+    List<String> text = new ArrayList<>();
+    for (int i = 0; i < labels.size(); i += wordsInALabel) {
+      text.addAll(labels.subList(i, i + wordsInALabel));
+      Stream.generate(register::word).limit(1 + register.random.nextInt(3)).forEach(text::add);
+    }
+    return String.join(" ", text);
   }
 
   /** Half of the words are the person's own subject. */

@@ -3,20 +3,25 @@ package coref.model.crowds;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import coref.model.features.TokenizedField;
-import java.util.Arrays;
 
 /**
- * The fixed phrases of one text, such as a form's standard wording or an agent's address: runs of
- * words that the fit found together in the texts of several parties.
+ * The fixed phrases of one text, such as a form's standard wording, its labels, or an agent's
+ * address: chains of words that the fit found together in the texts of several parties.
  */
 public final class Phrases {
+  /** From one label of a form to the next, over what was filled in. */
+  public static final int MAX_DISTANCE = 6;
+
   /** Fewer words are a term, such as "machine learning", which does tell a party's subject. */
-  private static final int MIN_WORDS = 3;
+  private static final int MIN_WORDS_IN_A_ROW = 3;
+
+  /** Of a chain with gaps. A subject's words come near each other too, but not so many in turn. */
+  private static final int MIN_LABELS = 8;
 
   private static final double UNLISTED = Double.MAX_VALUE;
   private static final Phrases NONE = new Phrases(new double[0]);
 
-  /** By word: its IDF after the word before it, if both are in a phrase. */
+  /** By word: its IDF after the word before it in its chain, if that is a phrase. */
   private final double[] idfs;
 
   private Phrases(double[] idfs) {
@@ -27,17 +32,34 @@ public final class Phrases {
     if (!field.isText()) {
       return NONE;
     }
-    double[] idfs = new double[field.tokens().length + 1];
-    Arrays.fill(idfs, UNLISTED);
-    for (int t = 1, first = 0; t < idfs.length; t++) {
-      if (t < field.tokens().length) {
-        idfs[t] = idfTable.get(IdfKeys.phrase(field, t), UNLISTED);
-      }
-      if (idfs[t] == UNLISTED) {
-        if (t - first < MIN_WORDS) {
-          Arrays.fill(idfs, first, t, UNLISTED);
+    int words = field.tokens().length;
+    double[] idfs = new double[words];
+    int[] rowOf = new int[words];
+    int[] chainOf = new int[words];
+    int[] inRow = new int[words];
+    int[] inChain = new int[words];
+    for (int t = 0; t < words; t++) {
+      idfs[t] = UNLISTED;
+      rowOf[t] = t;
+      chainOf[t] = t;
+      for (int earlier = t - 1; earlier >= Math.max(0, t - MAX_DISTANCE); earlier--) {
+        idfs[t] = idfTable.get(IdfKeys.phrase(field, earlier, t), UNLISTED);
+        if (idfs[t] != UNLISTED) {
+          rowOf[t] = earlier + 1 == t ? rowOf[earlier] : t;
+          chainOf[t] = chainOf[earlier];
+          break;
         }
-        first = t;
+        if (earlier + 1 == t && !idfTable.has(IdfKeys.label(field, t))) {
+          break;
+        }
+      }
+      inRow[rowOf[t]]++;
+      inChain[chainOf[t]]++;
+    }
+    for (int t = 0; t < words; t++) {
+      boolean followsInARow = rowOf[t] != t && inRow[rowOf[t]] >= MIN_WORDS_IN_A_ROW;
+      if (!followsInARow && inChain[chainOf[t]] < MIN_LABELS) {
+        idfs[t] = UNLISTED;
       }
     }
     return new Phrases(idfs);
