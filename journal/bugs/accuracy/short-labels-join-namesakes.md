@@ -1,11 +1,14 @@
-# The short labels of a form join namesakes (open)
+# The short labels of a form joined namesakes
 
 **Found by** the testers' report on the fixes for screening and merges.
 
-**How it shows.** Each notice's text is a filled-in form, whose labels have two words. Entities hold up to about 150 namesakes, each with their own home.
+**How it showed.** Each notice's text was a filled-in form, whose labels had two words. Entities held up to about 150 namesakes, each with their own home.
 
-**Cause.** A phrase is three or more words in a row, so the forty words of the labels count as independent.
+**Cause.** A phrase was three or more words in a row, so the forty words of the labels counted as independent.
 
-**No fix yet.** Phrases of two words [lost when we tried them](../../crowds-of-strangers.md#what-lost-and-our-wrong-guesses). Words would have to be priced by how often they share a text, wherever they stand in it.
+**Fix.** A word may follow any of the six before it, if half of the commoner one's texts have both. A chain with such gaps is a phrase from eight words on, so a subject's terms are still spared: phrases of two words [had lost](../../crowds-of-strangers.md#what-lost-and-our-wrong-guesses).
+Only a word that the fit has marked as a label is looked up more than twice. The worst entity has 7 and 6 people on two seeds. No B-cubed F1 moved by over .001 on aminer, four sets of Reuters news, `ordinary`, `text` and `news`, and their CPU times are the same.
 
-**Test.** `short-labels-of-a-form-join-namesakes`, which is expected to fail.
+**Not mended.** Labels that are over five filled-in words apart.
+
+**Test.** `short-labels-of-a-form-join-namesakes`, and `CrowdsTest` for labels of one word and of two.
