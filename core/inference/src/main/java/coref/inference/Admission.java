@@ -19,6 +19,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.attach.LookUpKeysStage;
+import coref.inference.stages.attach.ModelAmendment;
 import coref.inference.stages.attach.ReleaseExpansionsStage;
 import coref.inference.stages.attach.SendRevisionsStage;
 import coref.inference.stages.attach.SummarizeMentionsStage;
@@ -29,6 +30,7 @@ import coref.inference.stages.refit.ModelAmender;
 import coref.inference.stages.refit.RefitPolicy;
 import coref.inference.superentities.NewMention;
 import coref.inference.updates.SummaryRevision;
+import java.util.Map;
 
 /**
  * The first steps of a pass, from which {@link PassPlans} chooses. They store the new mentions,
@@ -132,7 +134,7 @@ final class Admission {
       sequence(
           stage(
               SummarizeMentionsStage.class,
-              pass -> new SummarizeMentionsStage(pass.context().with(pass.mode))),
+              pass -> new SummarizeMentionsStage(pass.context().with(pass.mode), pass.amendment)),
           when("they are not attached first", pass -> !pass.attaches(), SEND_REVISIONS),
           note(pass -> pass.isSummarized = true));
 
@@ -222,8 +224,12 @@ final class Admission {
     ModelRef chosen = pass.model.model();
     ModelAmender amender = new ModelAmender(pass.workers, pass.models, pass.settings, pass.epoch());
     boolean takesOver = pass.model.predecessor() != null;
-    pass.model =
-        amender.addCommonValues(pass.model, DetectCommonValuesStage.reported(pass.admitted));
+    Map<Long, Long> reported = DetectCommonValuesStage.reported(pass.admitted);
+    pass.model = amender.addCommonValues(pass.model, reported);
+    if (!takesOver && !pass.model.model().equals(chosen)) {
+      pass.amendment = ModelAmendment.of(chosen.address(), pass.model.model().address(), reported);
+      var unused = pass.amendment.applyIn(pass.models);
+    }
     boolean recounts = takesOver && pass.context().model().commonValues().size() > 0;
     if (pass.isSummarized && (recounts || !pass.model.model().equals(chosen))) {
       pass.isSummarized = false;

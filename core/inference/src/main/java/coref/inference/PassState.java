@@ -15,6 +15,7 @@ import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.attach.ModelAmendment;
 import coref.inference.stages.commonvalues.DetectCommonValuesStage.ModelToCheck;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.erasure.RemoveErasedMentionsStage;
@@ -75,6 +76,9 @@ final class PassState {
 
   /** Whether the new mentions were summarized under the model that is now in use. */
   boolean isSummarized;
+
+  /** Null unless the pass has added common values to its model, and done nothing else to it. */
+  ModelAmendment amendment;
 
   /** The results of the task that has stored the mentions, and later of the one that summarized. */
   Counters admitted;

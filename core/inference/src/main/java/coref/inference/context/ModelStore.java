@@ -2,6 +2,7 @@ package coref.inference.context;
 
 import coref.model.Model;
 import java.io.Serializable;
+import java.util.function.Supplier;
 
 /** Where models are kept, so that a stage can name one and need not carry it. */
 public interface ModelStore extends Serializable {
@@ -10,4 +11,9 @@ public interface ModelStore extends Serializable {
 
   /** Cheap when repeated. */
   Model load(String address);
+
+  /** The same. A store that would have to fetch the model may have it derived instead. */
+  default Model load(String address, Supplier<Model> derivation) {
+    return load(address);
+  }
 }

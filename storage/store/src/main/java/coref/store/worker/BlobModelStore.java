@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -79,6 +80,11 @@ public final class BlobModelStore implements ModelStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public Model load(String address, Supplier<Model> derivation) {
+    return CACHE.get(address, absent -> derivation.get());
   }
 
   /** The model at an address that a snapshot names. Cheap when repeated. */

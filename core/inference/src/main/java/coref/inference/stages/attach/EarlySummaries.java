@@ -32,12 +32,12 @@ public record EarlySummaries(ModelStore models, String modelAddress)
             .toBytes();
   }
 
-  static Source sourceFor(RoundContext context) {
+  static Source sourceFor(RoundContext context, ModelAmendment amendment) {
     Precomputations cache = Precomputations.current();
     LongPredicate isAmended =
         cache
             .scheduled(EarlySummaries.class)
-            .flatMap(early -> early.amendedValues(context))
+            .flatMap(early -> early.amendedValues(context, amendment))
             .map(ValueHolders::mayBeOneOf)
             .orElse(null);
     if (isAmended == null) {
@@ -52,17 +52,18 @@ public record EarlySummaries(ModelStore models, String modelAddress)
   }
 
   /** Empty if the context's model differs otherwise than by added or recounted common values. */
-  private Optional<long[]> amendedValues(RoundContext context) {
+  private Optional<long[]> amendedValues(RoundContext context, ModelAmendment amendment) {
     if (modelAddress.equals(context.modelAddress())) {
       return Optional.of(new long[0]);
+    }
+    if (amendment == null || !amendment.from().equals(modelAddress)) {
+      return Optional.empty();
     }
     Model early = models.load(modelAddress);
     Model now = context.model();
     long[] values = now.commonValues().differences(early.commonValues());
     // A summary does not list the stem that its name is not cut to while that stem is common.
     boolean anyDropped = Arrays.stream(values).anyMatch(it -> now.commonValues().count(it) == 0);
-    return anyDropped || !now.differsOnlyInCommonValues(early)
-        ? Optional.empty()
-        : Optional.of(values);
+    return anyDropped ? Optional.empty() : Optional.of(values);
   }
 }

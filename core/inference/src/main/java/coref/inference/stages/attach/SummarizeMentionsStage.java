@@ -25,8 +25,11 @@ import java.util.function.Supplier;
  *
  * <p>Mentions of a hot name never probe one by one: they may all be of one very large entity, whose
  * shard would have to take each. They are grouped at their homes first.
+ *
+ * @param amendment what has led to the context's model in this pass, or null
  */
-public record SummarizeMentionsStage(RoundContext context) implements Stage {
+public record SummarizeMentionsStage(RoundContext context, ModelAmendment amendment)
+    implements Stage {
   @Override
   public Channels channels() {
     return context.attaching()
@@ -36,12 +39,12 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    Model model = context.model();
+    Model model = amendment == null ? context.model() : amendment.applyIn(context.models());
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     List<NewMention> newMentions = new ArrayList<>();
     List<PendingMention.Query> queries = new ArrayList<>();
     ValueHolders holders = new ValueHolders(context, shard);
-    EarlySummaries.Source early = EarlySummaries.sourceFor(context);
+    EarlySummaries.Source early = EarlySummaries.sourceFor(context, amendment);
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
