@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import coref.dataflow.Precomputations;
+import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
@@ -11,6 +12,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.attach.EarlySummaries;
+import coref.inference.superentities.SuperEntityMember;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
@@ -78,9 +80,15 @@ final class AttemptDiskSpace {
             workers,
             base.epoch() + 1,
             base.resolution().generation(),
-            QueryIndex::begins,
+            AttemptDiskSpace::leadsToIndex,
             precomputations())
         : workers;
+  }
+
+  /** A dozen barriers with little work lie between the first round's sampling and the index. */
+  private static boolean leadsToIndex(Stage stage) {
+    return stage.channels().read().contains(SuperEntityMember.CHANNEL.name())
+        || QueryIndex.begins(stage);
   }
 
   /** None in the search for a mention that makes the epoch fail, which only tasks may read. */

@@ -25,8 +25,8 @@ import java.util.function.Predicate;
  * touches nearly every page of all but the text and the logs of changes.
  *
  * <p>The first stage asks for the tables of the search. Those of the query index would push them
- * out of a small cache, and be gone again before their turn. So they wait for the index's first
- * stage, which reads none of them.
+ * out of a small cache, and be gone again before their turn. So they wait until the search has done
+ * most of its reading, and its short stages leave the cores time.
  *
  * <p>The first stage also schedules the pass's {@link Precomputations}.
  */
@@ -34,7 +34,7 @@ public final class PrefetchingWorkers implements Workers {
   private final Workers workers;
   private final long epoch;
   private final int generation;
-  private final Predicate<Stage> beginsIndex;
+  private final Predicate<Stage> leadsToIndex;
   private final List<Computation> ahead;
   private boolean searchRequested;
   private boolean indexRequested;
@@ -43,10 +43,10 @@ public final class PrefetchingWorkers implements Workers {
       Workers workers,
       long epoch,
       int generation,
-      Predicate<Stage> beginsIndex,
+      Predicate<Stage> leadsToIndex,
       List<Computation> ahead) {
     this.ahead = ahead;
-    this.beginsIndex = beginsIndex;
+    this.leadsToIndex = leadsToIndex;
     this.workers = workers;
     this.epoch = epoch;
     this.generation = generation;
@@ -64,7 +64,7 @@ public final class PrefetchingWorkers implements Workers {
       return workers.run(
           new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false, ahead));
     }
-    if (!indexRequested && beginsIndex.test(stage)) {
+    if (!indexRequested && leadsToIndex.test(stage)) {
       indexRequested = true;
       return workers.run(
           new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true, List.of()));
