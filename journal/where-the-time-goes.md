@@ -427,7 +427,7 @@ After the check, ten gateways took 200 mentions a second. 33 nodes were cut off 
 Every process of every node asks the voters for their status, gives up after a second, and connects again. That voter had 12,000 open connections on its status port, and had run out of files. The voters' own questions stood in the same queue.
 After five minutes we paused the other nodes with one core. The voters formed a quorum within 15 s. We let the nodes go on, the seeds served at once, and 75 s later a snapshot had all mentions.
 
-It is not mended. `waiting-nodes-flood-a-slow-voter` counts the connections on five nodes, which would be about 1,700 a second on 500. A node should ask a silent voter ever less often, and voters should not queue behind other nodes. A new voter should also be the largest machine at hand.
+[It has since been mended](a-quorum-under-a-crowd.md). `waiting-nodes-flood-a-slow-voter` counts the connections on five nodes, which would then have been about 1,700 a second on 500.
 [On 32 nodes](#faults) the same test passed, with voters of two cores.
 
 ### 1,000 and 2,000 nodes, simulated

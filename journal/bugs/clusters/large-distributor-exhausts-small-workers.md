@@ -5,4 +5,4 @@
 - **Cause:** all budgets came from the distributor's own node.
 - **Fix:** each worker reports its budget with its heartbeat. Between two attempts the distributor takes the smallest, and renews its loop if that has shrunk. It does not grow again within the term.
 - **Test:** `ResidentFaultsTest.theSmallestWorkerSetsTheBudget`, and the case `large-distributor-exhausts-small-workers`.
-- **Cost:** one small node makes all passes smaller. A gateway still judges a `same` by its own memory.
+- **Cost:** one small node makes all passes smaller.
