@@ -254,7 +254,7 @@ public final class LocalCluster {
   private List<String> command(NodeConfig node, List<String> main) {
     List<String> command = new ArrayList<>(List.of(JvmOptions.java()));
     command.addAll(
-        List.of("-Xms8m", "-Xmx64m", "-XX:+UseSerialGC", JvmOptions.QUICK_COMPILER_ONLY));
+        List.of("-Xms8m", "-Xmx256m", "-XX:+UseSerialGC", JvmOptions.QUICK_COMPILER_ONLY));
     command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
     command.addAll(JvmOptions.classData());
     command.addAll(List.of("-D" + JvmOptions.ECHO_LEVEL + "=fatal", "-cp", JvmOptions.classPath()));

@@ -40,6 +40,8 @@ final class ServingVoterProvider implements HostProvider {
    */
   private static final long PAUSE_MILLIS = 500;
 
+  private static final int MAX_DOUBLINGS = 4;
+
   private static final InetSocketAddress NOWHERE = new InetSocketAddress("localhost", 1);
 
   private final NodeConfig node;
@@ -47,6 +49,9 @@ final class ServingVoterProvider implements HostProvider {
   private final IntPredicate places;
   private VoterEnsemble ensemble;
   private boolean connectedBefore;
+
+  /** From the choice of a voter until that has taken the session. */
+  private boolean awaitsSession;
 
   /** Those that were chosen since the last connection, the latest last. */
   private final List<NodeAddress> tried = new ArrayList<>();
@@ -75,9 +80,9 @@ final class ServingVoterProvider implements HostProvider {
     long version = ensemble.version();
     long pause = StatusClient.isInVoter() ? 0 : PAUSE_MILLIS * (node.timeoutFactor() - 1);
     try {
-      if (connectedBefore) {
-        MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(pause + 1));
-      }
+      long most = maxDelay(pause, connectedBefore, awaitsSession ? tried.size() : 0);
+      awaitsSession = false;
+      MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(most + 1));
       for (int asked = 0;
           asked < (pause == 0 ? HEDGE_DELAY_MILLIS.length : voters.size());
           asked++) {
@@ -94,6 +99,7 @@ final class ServingVoterProvider implements HostProvider {
         if (found != null) {
           tried.remove(found);
           tried.add(found);
+          awaitsSession = true;
           return Optional.of(found.socket(NodePort.VOTER_CLIENT));
         }
       }
@@ -101,6 +107,14 @@ final class ServingVoterProvider implements HostProvider {
       Thread.currentThread().interrupt();
     }
     return Optional.empty();
+  }
+
+  /**
+   * Voters that serve and take no session are busy with the logins of the whole cluster. Sessions
+   * that gave up and came back at once would keep them so.
+   */
+  static long maxDelay(long pause, boolean connectedBefore, int refusals) {
+    return refusals == 0 && !connectedBefore ? 0 : pause << Math.min(refusals, MAX_DOUBLINGS);
   }
 
   private List<NodeAddress> candidates() {
@@ -128,6 +142,7 @@ final class ServingVoterProvider implements HostProvider {
   @Override
   public void onConnected() {
     connectedBefore = true;
+    awaitsSession = false;
     tried.clear();
   }
 

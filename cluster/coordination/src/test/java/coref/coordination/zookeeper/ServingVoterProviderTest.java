@@ -44,6 +44,13 @@ class ServingVoterProviderTest {
     assertThat(provider.next(0).getPort()).isNotEqualTo(seeds.get(0).port(NodePort.VOTER_CLIENT));
   }
 
+  @Test
+  void eachVoterThatTakesNoSessionDoublesTheWaitOfALargeCluster() {
+    assertThat(IntStream.range(0, 6).mapToLong(n -> ServingVoterProvider.maxDelay(1500, false, n)))
+        .containsExactly(0L, 3000L, 6000L, 12_000L, 24_000L, 24_000L);
+    assertThat(ServingVoterProvider.maxDelay(0, true, 5)).isZero();
+  }
+
   private List<NodeAddress> freeSeeds() throws IOException {
     int port;
     try (ServerSocket free = new ServerSocket(0)) {
