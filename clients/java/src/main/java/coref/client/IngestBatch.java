@@ -15,7 +15,7 @@ final class IngestBatch {
   /** More than a filing grows to, and a line less than a gateway takes. */
   private static final int MAX_BYTES = 30 << 20;
 
-  private static final int CLIENTS_PER_STEP = 300;
+  private static final int CLIENTS_PER_STEP = 200;
   private static final int MAX_STEPS = 4;
 
   private final List<Object> files = new ArrayList<>();

@@ -125,7 +125,8 @@ public final class NodeServer implements Deployment {
             new PositionForwarder(
                 () -> writers().ofPositions(),
                 (writer, request) -> nodeClients.call(writer, RpcMethod.RECORD_POSITION, request),
-                Scheduler.of(loop)));
+                Scheduler.of(loop),
+                node.timeoutFactor()));
     positionWriter = new PositionWriter(this::recordPositions, Scheduler.of(peerLoop));
     logWriter = new LogWriter(ownStream, Scheduler.of(peerLoop));
     backlog = new BacklogQuota(node.id(), this::backlogOf);

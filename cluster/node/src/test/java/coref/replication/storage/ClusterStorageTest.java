@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,9 +23,12 @@ import coref.replication.audit.AuditArchives;
 import coref.replication.audit.AuditRecordFolders;
 import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
+import coref.replication.bookkeeper.StreamPositions;
+import coref.replication.bookkeeper.StreamPositions.StreamState;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
+import coref.replication.log.EntryAddress;
 import coref.replication.log.PositionForwarder;
 import coref.replication.log.PositionUpdate;
 import coref.replication.log.PositionWriter;
@@ -44,6 +48,7 @@ import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
@@ -75,6 +80,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -124,7 +130,8 @@ class ClusterStorageTest extends StorageContract {
         IngestLog.Appender gateway =
             fixture
                 .storage(1)
-                .streamAppender(new PositionForwarder(Optional::empty, null, Scheduler.of(loop)));
+                .streamAppender(
+                    new PositionForwarder(Optional::empty, null, Scheduler.of(loop), 1));
         IngestLog.Appender salvage = log.appender()) {
       gateway.append(batch("before")).get();
       log.mark(7);
@@ -144,6 +151,82 @@ class ClusterStorageTest extends StorageContract {
     }
     assertThat(noted)
         .containsExactlyInAnyOrder("before 0", "after 7", "later 7", "erased 0", "copied 0");
+  }
+
+  /** Each append adds the next while it is being admitted, so one always waits after a write. */
+  @Test
+  void groupsThatShareASlowPositionAreStoredOnceAndInOrderThoughTheStreamIsSealed()
+      throws Exception {
+    IngestLog log = fixture.storage(0).log();
+    Cut before = log.cut(Cut.EMPTY);
+    LazyLedgerClient ledgers = new LazyLedgerClient(fixture.node(1), curator);
+    AtomicInteger positions = new AtomicInteger();
+    Function<PositionUpdate, CompletableFuture<Boolean>> slowWriter =
+        update -> {
+          if (positions.incrementAndGet() == 2) {
+            assertDoesNotThrow(() -> log.seal(Set.of(update.stream())));
+          }
+          return new CompletableFuture<Boolean>().completeOnTimeout(false, 500, MILLISECONDS);
+        };
+    List<CompletableFuture<EntryAddress>> stored = new CopyOnWriteArrayList<>();
+    try (ledgers;
+        LedgerAppender appender = new LedgerAppender(ledgers, slowWriter, true)) {
+      appendChain(appender, 0, 12, stored);
+      for (int i = 0; i < 12; i++) {
+        int index = i;
+        StorageTestCluster.await("the next append", () -> stored.size() > index);
+        EntryAddress at = stored.get(i).get();
+        List<String> ids = new ArrayList<>();
+        log.read(
+            at.stream(),
+            at.entry(),
+            at.entry() + 1,
+            entry -> entry.forEach(it -> ids.add(it.id()), event -> {}));
+        assertThat(ids).containsExactly("m" + i);
+      }
+    }
+    assertThat(log.cut(before).mentionsSince(before)).isEqualTo(12);
+  }
+
+  private static void appendChain(
+      LedgerAppender appender, int index, int end, List<CompletableFuture<EntryAddress>> stored) {
+    AtomicBoolean isNew = new AtomicBoolean(true);
+    Precondition addsNext =
+        () -> {
+          if (isNew.getAndSet(false) && index + 1 < end) {
+            appendChain(appender, index + 1, end, stored);
+          }
+        };
+    synchronized (stored) {
+      stored.add(appender.store(batch("m" + index), addsNext));
+    }
+  }
+
+  @Test
+  void hundredsOfPositionsAreReadBackAndOneThatDiffersOrIsGoneShows() throws Exception {
+    try (LedgerClient ledgers = LedgerClient.connect(fixture.node(0))) {
+      StreamPositions positions = ledgers.streams();
+      List<StreamState> streams =
+          Stream.generate(() -> positions.create(LedgerIds.newStream()))
+              .limit(300)
+              .toList()
+              .stream()
+              .map(CompletableFuture::join)
+              .toList();
+      assertThat(positions.areAt(streams).get()).isTrue();
+      List<Long> ids = streams.stream().map(StreamState::id).toList();
+      ledgers.create(ids.get(0)).get().close();
+      assertThat(LedgerZnodes.allExist(ledgers.zooKeeper(), ids.subList(0, 1))).isTrue();
+      assertThat(LedgerZnodes.allExist(ledgers.zooKeeper(), ids)).isFalse();
+
+      List<StreamState> moved = new ArrayList<>(streams);
+      moved.set(299, new StreamState(ids.get(299), new Cut.StreamPosition(1, 1), false, 1));
+      assertThat(positions.areAt(moved).get()).isFalse();
+      ledgers.delete(ids.subList(0, 1));
+      positions.delete(streams.subList(299, 300));
+      assertThat(positions.areAt(streams).get()).isFalse();
+      positions.delete(streams.subList(0, 299));
+    }
   }
 
   /** As for a gateway that was paused during the one epoch whose cut had all of the stream. */
@@ -189,7 +272,8 @@ class ClusterStorageTest extends StorageContract {
             new PositionForwarder(
                 () -> Optional.of("other"),
                 (to, request) -> completedFuture(request).thenComposeAsync(writer::answer, loop),
-                Scheduler.of(loop));
+                Scheduler.of(loop),
+                1);
         Cut before = log.cut(Cut.EMPTY);
         try (IngestLog.Appender appender = gateway.streamAppender(forwarder)) {
           appender.append(batch).get();

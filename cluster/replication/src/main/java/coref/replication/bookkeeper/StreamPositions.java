@@ -6,6 +6,7 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coref.coordination.zookeeper.ThreeDisks;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.dataflow.codec.ByteReader;
@@ -109,13 +110,34 @@ public final class StreamPositions {
   private CompletableFuture<Boolean> allMatch(
       List<StreamState> expected, BiPredicate<StreamState, StreamState> matches) {
     CompletableFuture<Boolean> all = completedFuture(true);
-    for (StreamState stream : expected) {
-      all =
-          all.thenCombine(
-              read(stream.id()),
-              (others, found) -> others && found.isPresent() && matches.test(found.get(), stream));
+    for (List<StreamState> some : Lists.partition(expected, BATCH_SIZE)) {
+      Op[] reads = some.stream().map(it -> Op.getData(path(it.id()))).toArray(Op[]::new);
+      CompletableFuture<Boolean> these =
+          ZooKeeperClients.send(zooKeeper, reads)
+              .thenApply(
+                  found ->
+                      Streams.zip(
+                              some.stream(),
+                              found.stream(),
+                              (stream, result) ->
+                                  parse(stream.id(), result)
+                                      .filter(it -> matches.test(it, stream))
+                                      .isPresent())
+                          .allMatch(it -> it))
+              .exceptionallyCompose(
+                  failure ->
+                      failure.getCause() instanceof KeeperException.NoNodeException
+                          ? completedFuture(false)
+                          : failedFuture(failure));
+      all = all.thenCombine(these, Boolean::logicalAnd);
     }
     return all;
+  }
+
+  private static Optional<StreamState> parse(long id, OpResult read) {
+    return read instanceof OpResult.GetDataResult znode
+        ? Optional.of(StreamState.fromBytes(id, znode.getData(), znode.getStat().getVersion()))
+        : Optional.empty();
   }
 
   /**
@@ -210,10 +232,7 @@ public final class StreamPositions {
             zooKeeper, ids.stream().map(id -> Op.getData(path(id))).toList(), BATCH_SIZE);
     List<StreamState> streams = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      if (results.get(i) instanceof OpResult.GetDataResult znode) {
-        streams.add(
-            StreamState.fromBytes(ids.get(i), znode.getData(), znode.getStat().getVersion()));
-      }
+      parse(ids.get(i), results.get(i)).ifPresent(streams::add);
     }
     return streams;
   }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * journal/one-commit-for-all-streams.md.
  */
 public final class PositionForwarder {
-  /** Well below the deadline of an append, which has to leave time for the gateway's own try. */
+  /** Four times this is still well below an append's deadline, for the gateway's own try. */
   static final Duration TIMEOUT = Duration.ofMillis(750);
 
   /** After a failure, so that few appends wait for a silent writer. */
@@ -22,13 +22,20 @@ public final class PositionForwarder {
   private final Supplier<Optional<String>> writer;
   private final LogForwarder.WriterClient client;
   private final Scheduler scheduler;
+  private final Duration timeout;
   private volatile long resumeNanos;
 
   /**
    * @param writer gives the cluster's writer, if it has one now. Gateways need not agree on it
+   * @param timeoutFactor the cluster's. A writer of hundreds of streams is slower, and if their
+   *     gateways give up on it, each costs the voters a transaction
    */
   public PositionForwarder(
-      Supplier<Optional<String>> writer, LogForwarder.WriterClient client, Scheduler scheduler) {
+      Supplier<Optional<String>> writer,
+      LogForwarder.WriterClient client,
+      Scheduler scheduler,
+      int timeoutFactor) {
+    this.timeout = TIMEOUT.multipliedBy(timeoutFactor);
     this.writer = writer;
     this.client = client;
     this.scheduler = scheduler;
@@ -43,7 +50,7 @@ public final class PositionForwarder {
     }
     CompletableFuture<Boolean> recorded =
         client.call(to.get(), update.toBytes()).thenApply(reply -> true);
-    scheduler.schedule(TIMEOUT, () -> recorded.completeExceptionally(new TimeoutException()));
+    scheduler.schedule(timeout, () -> recorded.completeExceptionally(new TimeoutException()));
     return recorded.exceptionally(
         failure -> {
           resumeNanos = scheduler.nanoTime() + BACKOFF.toNanos();

@@ -30,6 +30,11 @@ public final class ZoneAwareEnsemblePolicy extends RackawareEnsemblePlacementPol
     zones = ofMembers;
   }
 
+  /** How many bookies take new entries. It may lag. */
+  public int writableCount() {
+    return writable.size();
+  }
+
   @Override
   public Set<BookieId> onClusterChanged(Set<BookieId> nowWritable, Set<BookieId> readOnly) {
     writable = List.copyOf(nowWritable);

@@ -41,6 +41,17 @@ final class LedgerAppender implements StreamAppender {
   /** The most bytes in flight. A failure may mean a slow disk, and halves it for a while. */
   private static final int MAX_GROUP_BYTES = 2 << 20;
 
+  private static final int MAX_GROUPS_PER_POSITION = 4;
+
+  /** After an election, the time of the last position says nothing of the next. */
+  private static final Duration MAX_SHARING_TIME = Duration.ofMillis(500);
+
+  /**
+   * So many have five voters, whose every write is on three disks. And if each of their gateways
+   * listed them all for a new stream, the voters' work would grow with the square of the cluster.
+   */
+  private static final int MANY_BOOKIES = 32;
+
   /** Only whole streams are trimmed, so they are kept short. */
   private static final long STREAM_BYTES = 32 << 20;
 
@@ -67,6 +78,7 @@ final class LedgerAppender implements StreamAppender {
   private final Thread thread = new Thread(this::run, "appender");
   private volatile boolean closed;
   private int groupBytes = MAX_GROUP_BYTES;
+  private long positionNanos;
   private long trimCheckedNanos = System.nanoTime();
   private WriteAdvHandle ledger;
   private StreamState stream;
@@ -172,22 +184,61 @@ final class LedgerAppender implements StreamAppender {
     return false;
   }
 
+  /** Adds to {@code offered} the further appends that it takes. */
   private void commit(List<PendingAppend> offered, long deadline) throws IOException {
-    List<PendingAppend> group =
-        Precondition.admit(offered.stream().filter(it -> !it.done().isDone()).toList());
-    if (group.isEmpty()) {
-      return;
+    long began = System.nanoTime();
+    List<PendingAppend> group = new ArrayList<>();
+    write(offered, group, deadline);
+    // Where a position takes longer than the bookies do, what has come meanwhile shares this one.
+    for (int i = 1; i < MAX_GROUPS_PER_POSITION && System.nanoTime() - began < positionNanos; i++) {
+      PendingAppend next = waiting.poll();
+      if (next == null) {
+        break;
+      }
+      List<PendingAppend> further = group(next);
+      offered.addAll(further);
+      write(further, group, deadline);
     }
-    long entries = stream.position().entries();
-    long mentions = stream.position().mentions();
+    if (!group.isEmpty()) {
+      advance(group, deadline);
+    }
+  }
+
+  /**
+   * Puts those that are still to be stored on the bookies, after the written ones, and adds them.
+   */
+  private void write(List<PendingAppend> offered, List<PendingAppend> written, long deadline)
+      throws IOException {
     List<CompletableFuture<Long>> writes = new ArrayList<>();
-    for (PendingAppend append : group) {
-      writes.add(ledger.writeAsync(entries++, LedgerIngestLog.encode(append.batch().after(mark))));
-      mentions += append.batch().mentions();
+    long inFlight = 0;
+    for (PendingAppend append :
+        Precondition.admit(offered.stream().filter(it -> !it.done().isDone()).toList())) {
+      // Several groups come at once if they are tried again.
+      if (inFlight >= MAX_GROUP_BYTES) {
+        awaitAll(writes, deadline);
+        inFlight = 0;
+      }
+      inFlight += append.bytes();
+      long entry = stream.position().entries() + written.size();
+      writes.add(ledger.writeAsync(entry, LedgerIngestLog.encode(append.batch().after(mark))));
+      written.add(append);
     }
+    awaitAll(writes, deadline);
+  }
+
+  private static void awaitAll(List<CompletableFuture<Long>> writes, long deadline)
+      throws IOException {
     for (CompletableFuture<Long> write : writes) {
       await(write, deadline);
     }
+  }
+
+  /** Records the position after the written group, and acknowledges that. */
+  private void advance(List<PendingAppend> group, long deadline) throws IOException {
+    long began = System.nanoTime();
+    long entries = stream.position().entries() + group.size();
+    long mentions =
+        stream.position().mentions() + group.stream().mapToLong(it -> it.batch().mentions()).sum();
     PositionUpdate update =
         new PositionUpdate(stream.id(), stream.version(), new StreamPosition(entries, mentions));
     boolean onlyMentions = group.stream().allMatch(append -> append.batch().hasMentions());
@@ -195,6 +246,7 @@ final class LedgerAppender implements StreamAppender {
       record(ledgers.get(), List.of(update), deadline);
     }
     stream = after(update);
+    positionNanos = Math.min(System.nanoTime() - began, MAX_SHARING_TIME.toNanos());
     long entry = entries - group.size();
     for (PendingAppend append : group) {
       append.done().complete(new EntryAddress(stream.id(), entry++));
@@ -216,12 +268,9 @@ final class LedgerAppender implements StreamAppender {
 
   private static boolean newLedgersExist(LedgerClient client, List<PositionUpdate> updates)
       throws IOException {
-    for (PositionUpdate update : updates) {
-      if (update.version() == 0 && !LedgerZnodes.exists(client.zooKeeper(), update.stream())) {
-        return false;
-      }
-    }
-    return true;
+    return LedgerZnodes.allExist(
+        client.zooKeeper(),
+        updates.stream().filter(it -> it.version() == 0).map(PositionUpdate::stream).toList());
   }
 
   private static StreamState after(PositionUpdate update) {
@@ -232,17 +281,23 @@ final class LedgerAppender implements StreamAppender {
     if (System.nanoTime() - deadline > 0) {
       throw new IOException("they did not answer in time");
     }
+    if (ledgers.get().policy().writableCount() < MANY_BOOKIES) {
+      requireThreeDisks(deadline);
+    }
+    // The znode comes first, so a ledger without one is garbage.
+    stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
+    CompletableFuture<Long> marked = ledgers.get().streams().mark();
+    ledger = await(ledgers.get().create(stream.id()), deadline);
+    mark = notesMark ? await(marked, deadline) : 0;
+  }
+
+  private void requireThreeDisks(long deadline) throws IOException {
     int bookies = await(new LedgerInventory(ledgers.get()).writable(), deadline).size();
     if (bookies < NodeConfig.REPLICATION_FACTOR) {
       throw new IOException("only %d take writes".formatted(bookies));
     }
     // Or else each retry of a request that cannot be acknowledged would add to the log.
     ledgers.get().awaitThreeDisks();
-    // The znode comes first, so a ledger without one is garbage.
-    stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
-    CompletableFuture<Long> marked = ledgers.get().streams().mark();
-    ledger = await(ledgers.get().create(stream.id()), deadline);
-    mark = notesMark ? await(marked, deadline) : 0;
   }
 
   /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */

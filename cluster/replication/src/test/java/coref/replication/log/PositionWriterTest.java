@@ -77,7 +77,7 @@ class PositionWriterTest {
     for (int gateway = 0; gateway < gateways; gateway++) {
       beginStream(
           new PositionForwarder(
-              () -> Optional.of(fails() ? "second" : "first"), network, scheduler));
+              () -> Optional.of(fails() ? "second" : "first"), network, scheduler, 1));
     }
     scheduler.sleep(time);
   }

@@ -124,6 +124,18 @@ public final class LedgerZnodes {
     return ZooKeeperClients.call(() -> zooKeeper.exists(znodeOf(id), false)) != null;
   }
 
+  /** The same for many, in a few requests if all exist. */
+  public static boolean allExist(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+    List<Op> reads = ids.stream().map(id -> Op.getChildren(znodeOf(id))).toList();
+    List<OpResult> results = ZooKeeperClients.readAll(zooKeeper, reads, LEDGER_BATCH_SIZE);
+    for (int i = 0; i < ids.size(); i++) {
+      if (results.get(i) instanceof OpResult.ErrorResult && !exists(zooKeeper, ids.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Such a ledger has two copies at most. Older versions could write it. */
   public static boolean namesABookieTwice(LedgerMetadata ledger) {
     return ledger.getAllEnsembles().values().stream()
