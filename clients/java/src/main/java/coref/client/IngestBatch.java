@@ -3,8 +3,8 @@ package coref.client;
 import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -82,11 +82,8 @@ final class IngestBatch {
   }
 
   byte[] body() {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    for (byte[] line : lines) {
-      body.writeBytes(line);
-      body.write('\n');
-    }
-    return body.toByteArray();
+    ByteBuffer body = ByteBuffer.allocate(bytes + lines.size());
+    lines.forEach(line -> body.put(line).put((byte) '\n'));
+    return body.array();
   }
 }

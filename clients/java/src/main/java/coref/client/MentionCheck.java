@@ -16,11 +16,17 @@ public final class MentionCheck {
   }
 
   public Mention check(Mention mention) throws IOException, InterruptedException {
+    checkRevision(RelationJson.check(mention));
+    return mention;
+  }
+
+  /** The one check that may have to ask the service. */
+  public void checkRevision(Mention mention) throws IOException, InterruptedException {
     if (mention.revision() > maxRevision) {
       JsonNode latest = client.latest();
       maxRevision =
           Revisions.max(latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
     }
-    return Revisions.check(RelationJson.check(mention), maxRevision);
+    Revisions.check(mention, maxRevision);
   }
 }

@@ -68,6 +68,12 @@ public final class QuotedWordReader extends Reader {
     ready.setLength(0);
     given = 0;
     for (int at = 0; at < lines.length(); ) {
+      int inert = endOfInertText(lines, at);
+      if (inert > at) {
+        ready.append(lines, at, inert);
+        at = inert;
+        continue;
+      }
       char c = lines.charAt(at);
       if (place != Place.IN_QUOTES && closesCurlyQuotesAroundSeparator(c)) {
         ambiguous = true;
@@ -97,6 +103,22 @@ public final class QuotedWordReader extends Reader {
       }
     }
     return !ready.isEmpty();
+  }
+
+  /** Within a value, most characters change no state, and are copied together. */
+  private int endOfInertText(String lines, int from) {
+    boolean isPlain = place == Place.IN_PLAIN_VALUE;
+    if (blankSoFar || (isPlain ? endsInUnpairedQuote : place != Place.IN_QUOTES)) {
+      return from;
+    }
+    int end = from;
+    for (; end < lines.length(); end++) {
+      char c = lines.charAt(end);
+      if (c == '"' || (isPlain && (endsValue(c) || c == '“' || c == '”' || c == '„'))) {
+        break;
+      }
+    }
+    return end;
   }
 
   private boolean closesCurlyQuotesAroundSeparator(char c) {

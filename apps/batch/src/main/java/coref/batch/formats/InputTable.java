@@ -45,6 +45,11 @@ public interface InputTable extends Closeable {
     InputRow(List<String> cells) {
       this(cells, Map.of());
     }
+
+    /** Whether all its cells are text already, and so do not depend on the table's state. */
+    public boolean isPlainText() {
+      return !(cells instanceof LazyCells) && pairs.isEmpty();
+    }
   }
 
   /** The keys and values of a map, or the fields of a struct. They are read only if needed. */

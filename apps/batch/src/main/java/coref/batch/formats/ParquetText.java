@@ -294,8 +294,13 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
     if (meaning != null && !TEXTS.contains(meaning)) {
       return type.stringifier().stringify(value);
     }
+    byte[] bytes = value.getBytes();
+    String text = new String(bytes, UTF_8);
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(value.getBytes())).toString();
+      // Only a text with the replacement character can have had bytes that are not UTF-8.
+      return text.indexOf('\uFFFD') < 0
+          ? text
+          : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException e) {
       throw new BadInputException("its bytes are not UTF-8");
     }

@@ -6,6 +6,7 @@ import coref.batch.formats.InputTable;
 import coref.batch.profile.InputProfile;
 import coref.batch.registers.Edge;
 import coref.common.BadInputException;
+import coref.common.OrderedTasks;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
@@ -15,6 +16,8 @@ import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,8 +25,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** The mentions in a table. Whatever is wrong is named by its file and line. */
+/**
+ * The mentions in a table. Whatever is wrong is named by its file and line. It reads a little
+ * ahead, and converts those rows on all cores.
+ */
 public final class TableMentionReader implements Closeable {
   private static final int SKIPS_SHOWN = 10;
   private static final int KINDS_SHOWN = 30;
@@ -31,6 +38,11 @@ public final class TableMentionReader implements Closeable {
   /** Takes a row that makes no mention, as its cells by their columns. */
   public interface BadRowConsumer {
     void accept(Map<String, String> cells, String reason) throws IOException;
+  }
+
+  /** What is left to do for a row, in the order of the rows. */
+  private interface Step {
+    boolean givesMention() throws IOException;
   }
 
   private final InputFile file;
@@ -42,7 +54,11 @@ public final class TableMentionReader implements Closeable {
   private InputProfile profile;
   private BadRowConsumer badRows;
   private Consumer<String> deletions;
+  private final OrderedTasks<Step> steps = new OrderedTasks<>();
+  private boolean isAllRead;
   private Mention mention;
+  private byte[] line;
+  private long number;
   private long skipped;
 
   /** Rows of totals, and those into which formulas were filled ahead of the data. */
@@ -100,14 +116,10 @@ public final class TableMentionReader implements Closeable {
 
   /** Moves to the next mention, or returns false at the end. */
   public boolean next() throws IOException {
-    try {
-      for (InputTable.InputRow row; (row = table.next()) != null; ) {
-        if (take(row)) {
-          return true;
-        }
+    for (readAhead(); !steps.isEmpty(); readAhead()) {
+      if (steps.take().givesMention()) {
+        return true;
       }
-    } catch (BadInputException e) {
-      throw new BadInputException(where() + e.getMessage());
     }
     if (computed > 0) {
       notes.accept(file + ": rows of formulas without an id and a name are not used: " + computed);
@@ -133,48 +145,139 @@ public final class TableMentionReader implements Closeable {
     return false;
   }
 
-  private boolean take(InputTable.InputRow row) throws IOException {
+  private void readAhead() throws IOException {
+    while (!isAllRead && !steps.isFull()) {
+      try {
+        InputTable.InputRow row = table.next();
+        isAllRead = row == null;
+        if (row != null) {
+          add(row, table.number());
+        }
+      } catch (BadInputException e) {
+        isAllRead = true;
+        long place = table.number();
+        addDone(
+            () -> {
+              throw new BadInputException(where(place) + e.getMessage());
+            });
+      }
+    }
+  }
+
+  /** It asks the table all that holds only for the row last read. */
+  private void add(InputTable.InputRow row, long place) {
     try {
       if (table.isComputed() && layout.namesNobody(row)) {
         computed++;
-        return false;
+        return;
       }
       if (deletions != null && table.deletedId().isPresent()) {
-        deletions.accept(storedId(table.deletedId().get()));
-        return false;
+        String id = storedId(table.deletedId().get());
+        addDone(
+            () -> {
+              deletions.accept(id);
+              return false;
+            });
+        return;
       }
       Optional<String> kind = table.hasOtherKinds() ? layout.otherKind(row) : Optional.empty();
       if (kind.isPresent()) {
         boolean isShown = otherKinds.size() < KINDS_SHOWN || otherKinds.containsKey(kind.get());
         otherKinds.merge(isShown ? kind.get() : "others", 1L, Long::sum);
-        return false;
+        return;
       }
       Optional<String> flaw = table.flaw(layout.hasDefaultType());
       if (flaw.isPresent()) {
         throw new BadInputException(flaw.get());
       }
+      addConversion(row, place);
+    } catch (BadInputException e) {
+      Map<String, String> cells = cellsToKeep(row);
+      steps.add(sizeOf(cells), () -> leavingOut(cells, place, e));
+    }
+  }
+
+  /** Only a row of plain text may be read by another thread, or after the next row. */
+  private void addConversion(InputTable.InputRow row, long place) {
+    if (row.isPlainText()) {
+      steps.add(
+          sizeOf(row.cells()),
+          () -> convert(() -> layout.mention(row, idPrefix, place), () -> cellsToKeep(row), place));
+    } else {
+      Mention unchecked = layout.mention(row, idPrefix, place);
+      Map<String, String> cells = cellsToKeep(row);
+      steps.add(
+          sizeOf(unchecked) + sizeOf(cells), () -> convert(() -> unchecked, () -> cells, place));
+    }
+  }
+
+  private static long sizeOf(Mention row) {
+    return sizeOf(Arrays.asList(row.id(), row.doc(), row.name(), row.context()))
+        + sizeOf(row.attrs())
+        + sizeOf(row.extra());
+  }
+
+  private static long sizeOf(Map<String, String> texts) {
+    long[] bytes = {0};
+    texts.forEach((key, text) -> bytes[0] += key.length() + (text == null ? 0 : text.length()));
+    return bytes[0];
+  }
+
+  private static long sizeOf(Collection<String> cells) {
+    long bytes = 0;
+    for (String cell : cells) {
+      bytes += Long.BYTES + (cell == null ? 0 : cell.length());
+    }
+    return bytes;
+  }
+
+  private void addDone(Step step) {
+    steps.add(0, () -> step);
+  }
+
+  /** Any thread may call it. */
+  private Step convert(
+      Supplier<Mention> unchecked, Supplier<Map<String, String>> cells, long place) {
+    try {
       // By way of JSON, so that a row has to meet just the rules that a line does.
-      byte[] line = MentionJson.toBytes(layout.mention(row, idPrefix, number()));
-      if (line.length > LineReader.MAX_LINE_BYTES) {
+      byte[] json = MentionJson.toBytes(unchecked.get());
+      if (json.length > LineReader.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; shorten it, or --ignore a column");
       }
-      mention = RelationJson.check(MentionJson.parse(line, 0, line.length));
-      if (profile != null) {
-        profile.add(mention);
-      }
-      return true;
+      Mention checked = RelationJson.check(MentionJson.parse(json, 0, json.length));
+      return () -> {
+        mention = checked;
+        line = json;
+        number = place;
+        if (profile != null) {
+          profile.add(checked);
+        }
+        return true;
+      };
     } catch (BadInputException e) {
+      return leavingOut(cells.get(), place, e);
+    }
+  }
+
+  private Step leavingOut(Map<String, String> cells, long place, BadInputException flaw) {
+    return () -> {
+      number = place;
       if (!lenient) {
-        throw new BadInputException(e.getMessage() + " (--skip-bad-rows leaves such rows out)");
+        throw new BadInputException(
+            where(place) + flaw.getMessage() + " (--skip-bad-rows leaves such rows out)");
       }
       if (badRows != null) {
-        badRows.accept(cellsOf(row), e.getMessage());
+        badRows.accept(cells, flaw.getMessage());
       }
       if (++skipped <= SKIPS_SHOWN) {
-        notes.accept(where() + "left out: " + e.getMessage());
+        notes.accept(where(place) + "left out: " + flaw.getMessage());
       }
       return false;
-    }
+    };
+  }
+
+  private Map<String, String> cellsToKeep(InputTable.InputRow row) {
+    return badRows == null ? Map.of() : cellsOf(row);
   }
 
   /** A cell without a column of its own goes by its number. One that cannot be read is null. */
@@ -193,8 +296,8 @@ public final class TableMentionReader implements Closeable {
     return cells;
   }
 
-  private String where() {
-    return file + ":" + number() + ": ";
+  private String where(long place) {
+    return file + ":" + place + ": ";
   }
 
   /** As {@link InputTable#changedRelations}, with the ids as they are stored. */
@@ -235,12 +338,12 @@ public final class TableMentionReader implements Closeable {
 
   /** The current mention as a line of NDJSON. */
   public byte[] line() {
-    return MentionJson.toBytes(mention);
+    return line;
   }
 
   /** The current row's line or row, or in Parquet its count from 1. */
   public long number() {
-    return table.number();
+    return number;
   }
 
   @Override

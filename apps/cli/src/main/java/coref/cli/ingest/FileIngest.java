@@ -156,7 +156,8 @@ final class FileIngest {
   /** {@code baseClient} is null unless they are sent as a base. */
   private void sendFiles(BaseClient baseClient, IngestProgress progress)
       throws IOException, InterruptedException {
-    try (baseClient) {
+    try (baseClient;
+        LineSpool spool = LineSpool.create()) {
       if (baseClient == null && options.replacement == null && sendsDeltas()) {
         delta = new DeltaIngest(files, client, ingestClient, input.sharesIds());
       }
@@ -166,11 +167,11 @@ final class FileIngest {
           || checksIds()
           || checksHistory()) {
         progress.setActivity("checking the files");
-        check(baseClient, progress);
+        check(baseClient, spool, progress);
       }
       progress.setActivity(
           () -> ingestClient.acknowledged() == 0 ? baseStep : progress.describe(rejects));
-      sendChecked(baseClient, progress);
+      sendChecked(baseClient, spool, progress);
     }
     deletions.withdraw(load);
   }
@@ -283,7 +284,7 @@ final class FileIngest {
         && new File(System.getProperty("java.io.tmpdir")).getUsableSpace() > 2 * bytes;
   }
 
-  private void check(BaseClient baseClient, IngestProgress progress)
+  private void check(BaseClient baseClient, LineSpool spool, IngestProgress progress)
       throws IOException, InterruptedException {
     for (int i = 0; i < files.size(); i++) {
       files.set(i, NamedFile.rereadable(files.get(i)));
@@ -301,6 +302,9 @@ final class FileIngest {
       } else if (!checksLinesFirst()) {
         tables().forEach(table -> input.read(table, note -> {}, ids.rowsOf(table)));
       } else {
+        if (delta == null) {
+          lines.keepIn(spool);
+        }
         ingestClient.check(files, lines);
       }
       notes.forEach(command.getErr()::println);
@@ -366,7 +370,7 @@ final class FileIngest {
     }
   }
 
-  private void sendChecked(BaseClient baseClient, IngestProgress progress)
+  private void sendChecked(BaseClient baseClient, LineSpool spool, IngestProgress progress)
       throws IOException, InterruptedException {
     try {
       // The check has shown how the files are read, before anything was sent.
@@ -374,7 +378,10 @@ final class FileIngest {
         baseClient.send();
       } else {
         Consumer<String> notes = checksLinesFirst() ? note -> {} : command.getErr()::println;
-        FileLines lines = new FileLines(input, client, rejects, notes, null, deletions);
+        InputObserver observer =
+            checksLinesFirst() && delta == null ? InputObserver.NONE : deletions;
+        FileLines lines = new FileLines(input, client, rejects, notes, null, observer);
+        lines.replayFrom(spool);
         if (files.size() > 1) {
           lines.onFile(
               number -> progress.setPosition("at file %d of %d".formatted(number, files.size())));

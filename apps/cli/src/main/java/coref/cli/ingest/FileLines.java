@@ -8,11 +8,14 @@ import coref.client.CorefClient;
 import coref.client.IngestClient;
 import coref.client.LineKind;
 import coref.common.BadInputException;
+import coref.common.OrderedTasks;
+import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.Mention;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -28,6 +31,8 @@ final class FileLines implements IngestClient.LineFormat {
   private final InputObserver observer;
   private final Map<InputFile, LineKind> kinds = new HashMap<>();
   private IntConsumer progress = number -> {};
+  private LineSpool keeping = new LineSpool(0);
+  private LineSpool kept = new LineSpool(0);
   private int begun;
 
   /**
@@ -55,6 +60,16 @@ final class FileLines implements IngestClient.LineFormat {
     progress = listener;
   }
 
+  /** Has this reading keep the files that are costly to read, for {@link #replayFrom}. */
+  void keepIn(LineSpool spool) {
+    keeping = spool;
+  }
+
+  /** Takes the files that an earlier reading has kept from there. Nobody is told of them. */
+  void replayFrom(LineSpool spool) {
+    kept = spool;
+  }
+
   @Override
   public LineKind kindOf(InputFile file) {
     return kinds.get(file);
@@ -64,11 +79,21 @@ final class FileLines implements IngestClient.LineFormat {
   public void read(InputFile file, IngestClient.LineConsumer lines)
       throws IOException, InterruptedException {
     progress.accept(++begun);
-    if (input.formatOf(file).isEmpty()) {
+    Optional<LineKind> keptKind = kept.kindOf(file);
+    if (keptKind.isPresent()) {
+      kinds.put(file, keptKind.get());
+      kept.replay(file, lines);
+    } else if (input.formatOf(file).isEmpty()) {
       kinds.put(file, LineKind.MENTIONS);
-      readNdjson(file, lines);
-      return;
+      new NdjsonReading(file, lines).read();
+    } else {
+      readTable(file, lines);
     }
+    keeping.endFile(file, kinds.get(file));
+  }
+
+  private void readTable(InputFile file, IngestClient.LineConsumer lines)
+      throws IOException, InterruptedException {
     Consumer<Mention> rows = ids == null ? row -> {} : ids.rowsOf(file);
     try (TableMentionReader table = input.open(file, notes)) {
       if (rejects != null) {
@@ -82,32 +107,63 @@ final class FileLines implements IngestClient.LineFormat {
       while (table.next()) {
         rows.accept(table.mention());
         observer.mention(table.mention());
+        keeping.add(table.line(), table.number());
         lines.accept(table.line(), table.number());
       }
       observer.changedRelations(table.changedRelations());
     }
   }
 
-  private void readNdjson(InputFile file, IngestClient.LineConsumer lines)
-      throws IOException, InterruptedException {
-    boolean[] empty = {true};
-    String name = file.toString();
-    InputProfile profile = new InputProfile(name);
-    IngestClient.readLines(
-        input.linesOf(file),
-        (line, number) -> {
-          empty[0] = false;
-          for (byte[] mention : mentions.of(name, number, line)) {
-            profile.add(mention);
-            lines.accept(mention, number);
-          }
-        });
-    if (empty[0] && !file.inFolder()) {
-      throw new BadInputException(
-          file + ":1: the file is empty; expected one mention on each line");
+  private final class NdjsonReading {
+    private final InputFile file;
+    private final String name;
+    private final IngestClient.LineConsumer lines;
+    private final InputProfile profile;
+    private final OrderedTasks<MentionLines.Converted> converting = new OrderedTasks<>();
+    private boolean isEmpty = true;
+    private boolean isKept;
+
+    NdjsonReading(InputFile file, IngestClient.LineConsumer lines) {
+      this.file = file;
+      this.name = file.toString();
+      this.lines = lines;
+      this.profile = new InputProfile(name);
     }
-    if (input.isProfiled(file)) {
-      profile.reportTo(notes);
+
+    void read() throws IOException, InterruptedException {
+      IngestClient.readLines(
+          input.linesOf(file),
+          (line, number) -> {
+            converting.add(line.length, () -> mentions.convert(number, line));
+            while (converting.isFull()) {
+              take(converting.take());
+            }
+          });
+      while (!converting.isEmpty()) {
+        take(converting.take());
+      }
+      if (isEmpty && !file.inFolder()) {
+        throw new BadInputException(
+            file + ":1: the file is empty; expected one mention on each line");
+      }
+      if (input.isProfiled(file)) {
+        profile.reportTo(notes);
+      }
+    }
+
+    private void take(MentionLines.Converted line) throws IOException, InterruptedException {
+      if (isEmpty) {
+        // Plain lines of a plain file are read again as quickly as they would be from the spool.
+        isKept = line.isRewritten() || !FileMentionInput.isSplittable(input.linesOf(file));
+        isEmpty = false;
+      }
+      for (byte[] mention : mentions.accept(name, line)) {
+        profile.add(mention);
+        if (isKept) {
+          keeping.add(mention, line.number());
+        }
+        lines.accept(mention, line.number());
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.RelationJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,42 +46,69 @@ final class MentionLines {
   /** Lines that a gateway will take. A filing with a bad mention is left out whole. */
   List<byte[]> checked(String source, long number, byte[] line)
       throws IOException, InterruptedException {
-    return convert(source, number, line, true);
+    return accept(source, convert(number, line, true));
   }
 
-  /** The same, but a bad mention that is not to be left out may pass, to be refused later. */
-  List<byte[]> of(String source, long number, byte[] line)
-      throws IOException, InterruptedException {
-    return convert(source, number, line, rejects != null);
+  /**
+   * What is made of a line.
+   *
+   * @param mentions as they will be stored. It is empty if the line was not parsed
+   * @param flaw null unless the line is bad
+   */
+  record Converted(
+      long number, byte[] line, List<byte[]> lines, List<Mention> mentions, String flaw) {
+    boolean isRewritten() {
+      return lines.size() != 1 || lines.get(0) != line;
+    }
   }
 
-  private List<byte[]> convert(String source, long number, byte[] line, boolean checks)
-      throws IOException, InterruptedException {
+  /**
+   * Any thread may call this, and it has no effect. A bad mention that is not to be left out may
+   * pass, to be refused later.
+   */
+  Converted convert(long number, byte[] line) {
+    return convert(number, line, rejects != null);
+  }
+
+  private Converted convert(long number, byte[] line, boolean checks) {
     try {
       Optional<List<Mention>> filing = FilingJson.parse(withinLimit(line), 0, line.length);
-      if (filing.isPresent() || input.namesSource()) {
-        return rewritten(filing.orElseGet(() -> List.of(MentionJson.parse(line, 0, line.length))));
+      if (filing.isEmpty() && !input.namesSource()) {
+        List<Mention> parsed = checks ? List.of(RelationJson.check(parse(line))) : List.of();
+        return new Converted(number, line, List.of(line), parsed, null);
       }
-      if (checks) {
-        observer.mention(service.check(MentionJson.parse(line, 0, line.length)));
+      List<byte[]> lines = new ArrayList<>();
+      List<Mention> qualified = new ArrayList<>();
+      for (Mention mention : filing.orElseGet(() -> List.of(parse(line)))) {
+        Mention inSource = input.inSource(RelationJson.check(mention));
+        lines.add(withinLimit(MentionJson.toBytes(inSource)));
+        qualified.add(inSource);
       }
-      return List.of(line);
+      return new Converted(number, line, lines, qualified, null);
     } catch (BadInputException e) {
-      reject(source, number, e.getMessage(), line);
-      return List.of();
+      return new Converted(number, line, List.of(), List.of(), e.getMessage());
     }
   }
 
-  private List<byte[]> rewritten(List<Mention> mentions) throws IOException, InterruptedException {
-    List<byte[]> lines = new ArrayList<>();
-    List<Mention> qualified = new ArrayList<>();
-    for (Mention mention : mentions) {
-      Mention inSource = input.inSource(service.check(mention));
-      lines.add(withinLimit(MentionJson.toBytes(inSource)));
-      qualified.add(inSource);
+  private static Mention parse(byte[] line) {
+    return MentionJson.parse(line, 0, line.length);
+  }
+
+  /** Returns what is to be sent of the line. Call it in the order of the input. */
+  List<byte[]> accept(String source, Converted line) throws IOException, InterruptedException {
+    try {
+      if (line.flaw != null) {
+        throw new BadInputException(line.flaw);
+      }
+      for (Mention mention : line.mentions) {
+        service.checkRevision(mention);
+      }
+    } catch (BadInputException e) {
+      reject(source, line.number, e.getMessage(), line.line);
+      return List.of();
     }
-    qualified.forEach(observer::mention);
-    return lines;
+    line.mentions.forEach(observer::mention);
+    return line.lines;
   }
 
   private static byte[] withinLimit(byte[] line) {
