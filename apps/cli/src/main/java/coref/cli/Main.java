@@ -98,7 +98,18 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(ExitCodes.run(commandLine(args), args));
+    int code = ExitCodes.run(commandLine(args), args);
+    stopHttpClients();
+    System.exit(code);
+  }
+
+  /**
+   * The JVM's exit waits 0.3 s for a thread that selects, and Java 17 cannot close such a client.
+   */
+  private static void stopHttpClients() {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().endsWith("-SelectorManager"))
+        .forEach(Thread::interrupt);
   }
 
   /** Setting up every command takes a second, so it has only the one that the arguments name. */

@@ -131,14 +131,7 @@ final class FileLines implements IngestClient.LineFormat {
     }
 
     void read() throws IOException, InterruptedException {
-      IngestClient.readLines(
-          input.linesOf(file),
-          (line, number) -> {
-            converting.add(line.length, () -> mentions.convert(number, line));
-            while (converting.isFull()) {
-              take(converting.take());
-            }
-          });
+      IngestClient.readLines(input.linesOf(file), this::add);
       while (!converting.isEmpty()) {
         take(converting.take());
       }
@@ -151,19 +144,35 @@ final class FileLines implements IngestClient.LineFormat {
       }
     }
 
-    private void take(MentionLines.Converted line) throws IOException, InterruptedException {
+    private void add(byte[] line, long number) throws IOException, InterruptedException {
+      boolean isSentAsItIs = mentions.isSentAsItIs(line);
       if (isEmpty) {
         // Plain lines of a plain file are read again as quickly as they would be from the spool.
-        isKept = line.isRewritten() || !FileMentionInput.isSplittable(input.linesOf(file));
+        isKept = !isSentAsItIs || !FileMentionInput.isSplittable(input.linesOf(file));
         isEmpty = false;
       }
-      for (byte[] mention : mentions.accept(name, line)) {
-        profile.add(mention);
-        if (isKept) {
-          keeping.add(mention, line.number());
-        }
-        lines.accept(mention, line.number());
+      if (isSentAsItIs && converting.isEmpty()) {
+        give(line, number);
+        return;
       }
+      converting.add(line.length, () -> mentions.convert(number, line));
+      while (converting.isFull()) {
+        take(converting.take());
+      }
+    }
+
+    private void take(MentionLines.Converted line) throws IOException, InterruptedException {
+      for (byte[] mention : mentions.accept(name, line)) {
+        give(mention, line.number());
+      }
+    }
+
+    private void give(byte[] mention, long number) throws IOException, InterruptedException {
+      profile.add(mention);
+      if (isKept) {
+        keeping.add(mention, number);
+      }
+      lines.accept(mention, number);
     }
   }
 }

@@ -56,10 +56,14 @@ final class MentionLines {
    * @param flaw null unless the line is bad
    */
   record Converted(
-      long number, byte[] line, List<byte[]> lines, List<Mention> mentions, String flaw) {
-    boolean isRewritten() {
-      return lines.size() != 1 || lines.get(0) != line;
-    }
+      long number, byte[] line, List<byte[]> lines, List<Mention> mentions, String flaw) {}
+
+  /** Whether {@link #convert} has nothing to do for the line. */
+  boolean isSentAsItIs(byte[] line) {
+    return rejects == null
+        && !input.namesSource()
+        && line.length <= LineReader.MAX_LINE_BYTES
+        && !FilingJson.mayBeFiling(line, 0, line.length);
   }
 
   /**

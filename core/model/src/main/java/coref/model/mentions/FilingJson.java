@@ -47,9 +47,14 @@ public final class FilingJson {
     return read(line, from, length, mentions::add) ? Optional.of(mentions) : Optional.empty();
   }
 
+  /** False for most lines that are none. It parses nothing. */
+  public static boolean mayBeFiling(byte[] line, int from, int length) {
+    return new String(line, from, length, ISO_8859_1).contains("mentions\"");
+  }
+
   /** As {@link #parse}, but gives each mention as it is made. False if the line is no filing. */
   static boolean read(byte[] line, int from, int length, Consumer<Mention> consumer) {
-    if (!new String(line, from, length, ISO_8859_1).contains("mentions\"")) {
+    if (!mayBeFiling(line, from, length)) {
       return false;
     }
     Map<String, String> fields;

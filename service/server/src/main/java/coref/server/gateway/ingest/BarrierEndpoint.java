@@ -42,7 +42,7 @@ public final class BarrierEndpoint implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
     String text = request.parameter("barrier");
-    Barrier given = text == null ? null : Barrier.decode(text);
+    LogBarrier given = text == null ? null : LogBarrier.decode(text);
     boolean stamped = request.flag("stamped");
     // A stamped barrier is asked about to learn of a loss, and not to wait.
     if (given != null && given.stamp() == null) {
@@ -75,12 +75,12 @@ public final class BarrierEndpoint implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Barrier> take(boolean stamped, Manifest snapshot) {
+  private CompletableFuture<LogBarrier> take(boolean stamped, Manifest snapshot) {
     CompletableFuture<Stamp> stamp = stamped ? withStamps(stamps::next) : completedFuture(null);
-    return stamp.thenApply(it -> Barrier.takenAt(snapshot, it));
+    return stamp.thenApply(it -> LogBarrier.takenAt(snapshot, it));
   }
 
-  private CompletableFuture<Barrier> checked(Barrier given) {
+  private CompletableFuture<LogBarrier> checked(LogBarrier given) {
     return given.stamp() == null
         ? completedFuture(given)
         : withStamps(() -> stamps.includes(given.stamp()) ? given : given.asRolledBack());
@@ -96,7 +96,7 @@ public final class BarrierEndpoint implements AutoCloseable {
    * @param notesStreams whether the barrier is new, and may say how far the log reaches
    */
   private CompletableFuture<ApiResponse> state(
-      Barrier barrier, boolean notesStreams, Manifest snapshot) {
+      LogBarrier barrier, boolean notesStreams, Manifest snapshot) {
     if (barrier.isInCutOf(snapshot)) {
       return epochs.read(snapshot, same -> answer(barrier.heldBy(same.epoch()), same));
     }
@@ -112,7 +112,7 @@ public final class BarrierEndpoint implements AutoCloseable {
                   if (log.mentionsSince(snapshot.cut()) > 0) {
                     incomplete = Lineage.of(snapshot);
                     deployment.wake();
-                    Barrier waiting = notesStreams ? barrier.upTo(log, snapshot.cut()) : barrier;
+                    LogBarrier waiting = notesStreams ? barrier.upTo(log, snapshot.cut()) : barrier;
                     return epochs.read(snapshot, same -> answer(waiting, same));
                   }
                   // The log forgets what a later epoch holds, so the epoch is learned again.
@@ -130,7 +130,7 @@ public final class BarrierEndpoint implements AutoCloseable {
     return counters.call(() -> deployment.storage().log().cut(snapshot.cut()));
   }
 
-  private static CompletableFuture<ApiResponse> answer(Barrier barrier, Manifest snapshot) {
+  private static CompletableFuture<ApiResponse> answer(LogBarrier barrier, Manifest snapshot) {
     return completedFuture(
         ApiResponse.object(
             json -> {
@@ -145,7 +145,7 @@ public final class BarrierEndpoint implements AutoCloseable {
             }));
   }
 
-  private static String label(Barrier barrier, Manifest snapshot) {
+  private static String label(LogBarrier barrier, Manifest snapshot) {
     if (barrier.isLost(snapshot)) {
       return "lost";
     }

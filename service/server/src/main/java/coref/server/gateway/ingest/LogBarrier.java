@@ -18,7 +18,7 @@ import java.util.Map;
  * @param stamp null unless the client has asked for one
  * @param rolledBack whether the disks lack the stamp
  */
-record Barrier(
+record LogBarrier(
     Lineage lineage,
     long certain,
     Map<Long, Long> entriesByStream,
@@ -30,15 +30,15 @@ record Barrier(
   /** Keeps the stamp's place in front of the streams. Every disk has it. */
   private static final Stamp NO_STAMP = new Stamp(0, 0);
 
-  static Barrier takenAt(Manifest snapshot, Stamp stamp) {
-    return new Barrier(Lineage.of(snapshot), snapshot.epoch() + 2, Map.of(), stamp, false);
+  static LogBarrier takenAt(Manifest snapshot, Stamp stamp) {
+    return new LogBarrier(Lineage.of(snapshot), snapshot.epoch() + 2, Map.of(), stamp, false);
   }
 
   /**
    * Notes how far the log reaches, so that an earlier epoch than the certain one can be seen to
    * hold it. The log leaves out what is trimmed, so ask that only of a snapshot read afterwards.
    */
-  Barrier upTo(Cut log, Cut published) {
+  LogBarrier upTo(Cut log, Cut published) {
     Map<Long, Long> beyond = new HashMap<>();
     log.streams()
         .forEach(
@@ -49,7 +49,7 @@ record Barrier(
             });
     return beyond.size() > MAX_STREAMS
         ? this
-        : new Barrier(lineage, certain, beyond, stamp, rolledBack);
+        : new LogBarrier(lineage, certain, beyond, stamp, rolledBack);
   }
 
   boolean isInCutOf(Manifest snapshot) {
@@ -63,12 +63,12 @@ record Barrier(
     return rolledBack || !lineage.leadsTo(snapshot);
   }
 
-  Barrier heldBy(long epoch) {
-    return new Barrier(lineage, epoch, Map.of(), stamp, rolledBack);
+  LogBarrier heldBy(long epoch) {
+    return new LogBarrier(lineage, epoch, Map.of(), stamp, rolledBack);
   }
 
-  Barrier asRolledBack() {
-    return new Barrier(lineage, certain, entriesByStream, stamp, true);
+  LogBarrier asRolledBack() {
+    return new LogBarrier(lineage, certain, entriesByStream, stamp, true);
   }
 
   String encode() {
@@ -81,7 +81,7 @@ record Barrier(
     return new Lineage.Token(lineage, LongBuffer.wrap(values.toLongArray())).encode();
   }
 
-  static Barrier decode(String text) {
+  static LogBarrier decode(String text) {
     Lineage.Token token = Lineage.Token.decode(text, "barrier");
     LongBuffer values = token.values();
     long certain = values.get();
@@ -90,7 +90,7 @@ record Barrier(
     while (values.remaining() >= 2) {
       streams.put(values.get(), values.get());
     }
-    return new Barrier(
+    return new LogBarrier(
         token.lineage(), certain, streams, stamp.equals(NO_STAMP) ? null : stamp, false);
   }
 }
