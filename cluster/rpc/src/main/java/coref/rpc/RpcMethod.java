@@ -72,6 +72,8 @@ public enum RpcMethod {
   ROW_MAIL(44),
   /** How much CPU has the worker used since its stage began? */
   PROGRESS(39),
+  /** To the first worker of a row: which of its nodes are starved in the stage under way? */
+  ROW_PROGRESS(48),
   /** From the distributor to a worker, every few seconds. */
   HEARTBEAT(40),
   /** To a worker, with how slow it is. It repeats that to any later distributor. */

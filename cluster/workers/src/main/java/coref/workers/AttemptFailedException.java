@@ -20,7 +20,7 @@ final class AttemptFailedException extends RuntimeException implements WorkerFai
       return switch (failure.kind()) {
         case BUG -> BUG;
         case INPUT_OUTPUT -> INPUT_OUTPUT;
-        case UNREACHABLE, SILENT, WITHDRAWN, REFUSED, DEPOSED, SLOW -> MACHINES;
+        case UNREACHABLE, SILENT, WITHDRAWN, REFUSED, DEPOSED -> MACHINES;
       };
     }
   }

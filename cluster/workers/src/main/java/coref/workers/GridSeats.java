@@ -45,14 +45,22 @@ final class GridSeats {
 
   /**
    * During an attempt. A newcomer or the last leaf fills a gap, so that all others keep their rows
-   * and columns.
+   * and columns. If that one is slow, the quickest leaf does instead.
    */
-  synchronized Grid seat(Set<PeerAddress> nodes, ExchangeSettings settings) {
+  synchronized Grid seat(
+      Set<PeerAddress> nodes, ExchangeSettings settings, ToDoubleFunction<PeerAddress> cost) {
     int columnsBefore = settings.columns(seats.size());
+    int relays = rows * columnsBefore;
     Set<PeerAddress> seated = new HashSet<>(seats);
     nodes.stream().filter(node -> !seated.contains(node)).forEach(seats::add);
     for (int seat = seats.size() - 1; seat >= 0; seat--) {
       if (!nodes.contains(seats.get(seat))) {
+        if (seat < relays && relays < seats.size()) {
+          Map<PeerAddress, Double> costs =
+              Maps.toMap(seats.subList(relays, seats.size()), cost::applyAsDouble);
+          Comparator<Integer> byCost = Comparator.comparing(leaf -> costs.get(seats.get(leaf)));
+          swapIfSlower(seats.size() - 1, sorted(relays, seats.size(), byCost).get(0), costs);
+        }
         Collections.swap(seats, seat, seats.size() - 1);
         seats.remove(seats.size() - 1);
       }
@@ -67,7 +75,7 @@ final class GridSeats {
   /** Before an attempt, whose first view waits for the new connections. */
   synchronized void arrange(
       Set<PeerAddress> nodes, ExchangeSettings settings, ToDoubleFunction<PeerAddress> cost) {
-    seat(nodes, settings);
+    seat(nodes, settings, cost);
     int columns = settings.columns(seats.size());
     rows =
         Ints.constrainToRange(

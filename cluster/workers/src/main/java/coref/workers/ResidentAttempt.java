@@ -26,6 +26,8 @@ import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
+import coref.workers.stragglers.PassProfile;
+import coref.workers.stragglers.Straggler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -69,6 +72,7 @@ final class ResidentAttempt implements EpochWorkers {
   private final Manifest base;
   private final ExchangeSettings settings;
   private final long baseFingerprint;
+  private final PassProfile profile;
   private final StragglerPolicy stragglers;
   private final AbsentNodes absent;
   private final Set<PeerAddress> leftImpaired = new HashSet<>();
@@ -88,7 +92,10 @@ final class ResidentAttempt implements EpochWorkers {
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
+
+  /** Null until the workers have the view. */
   private StageOrders orders;
+
   private boolean viewChanged = true;
 
   /**
@@ -110,7 +117,8 @@ final class ResidentAttempt implements EpochWorkers {
     this.runners = runners;
     this.base = base;
     this.settings = settings;
-    stragglers = new StragglerPolicy(registry.drops, runners.nodes().size());
+    profile = new PassProfile(base.report().stages());
+    stragglers = new StragglerPolicy(registry.drops, runners, profile);
     id = registry.open(runners.nodes());
     absent = new AbsentNodes(registry, runners, id);
   }
@@ -133,6 +141,7 @@ final class ResidentAttempt implements EpochWorkers {
   @Override
   public Counters run(Stage stage) {
     stageOrder.advanceTo(stage);
+    profile.advanceTo(stage.name());
     long began = scheduler.nanoTime();
     EncodedStage code = EncodedStage.of(stage);
     boolean repeated = addToHistory(stage);
@@ -145,8 +154,7 @@ final class ResidentAttempt implements EpochWorkers {
         outcome = catchUp();
       }
       if (!outcome.failed()) {
-        BitSet busy = busyIn(stage);
-        outcome = order(past.size(), code, busy, repeated ? 0 : stragglers.patienceMillis());
+        outcome = order(past.size(), code, busyIn(stage));
       }
       if (!outcome.failed()) {
         finish(stage, code, outcome, began);
@@ -157,14 +165,10 @@ final class ResidentAttempt implements EpochWorkers {
       }
       // Even if every node stays, a new view ends the orders that are under way.
       viewChanged = true;
-      switch (outcome.failure.kind()) {
-        case WITHDRAWN -> {}
-        case SLOW -> removeAsSlow(view.nodes.get(outcome.failure.node()));
-        default -> {
-          absent.recallReserve();
-          boolean silent = outcome.failure.kind() == Failure.Kind.SILENT;
-          remove(failures.judge(view, outcome.failure, announced), silent);
-        }
+      if (outcome.failure.kind() != Failure.Kind.WITHDRAWN) {
+        absent.recallReserve();
+        boolean silent = outcome.failure.kind() == Failure.Kind.SILENT;
+        remove(failures.judge(view, outcome.failure, announced), silent);
       }
     }
   }
@@ -249,9 +253,12 @@ final class ResidentAttempt implements EpochWorkers {
     mailed = outcome.mailed;
     bytesSent = outcome.bytesSent;
     history = history.withDigest(past.size(), outcome.digest);
-    past.add(
-        new PastStage(
-            code, began, outcome.taskNanos / view.shards(), report(stage, outcome, began)));
+    long work = outcome.taskNanos / view.shards();
+    past.add(new PastStage(code, began, work, report(stage, outcome, began)));
+    stragglers.addStage(work);
+    if (past.size() == history.size()) {
+      runners.replaying.clear();
+    }
     mailedStage = outcome.relays.isEmpty() ? past.size() : 0;
   }
 
@@ -279,20 +286,39 @@ final class ResidentAttempt implements EpochWorkers {
         .ifPresent(this::removeAsSlow);
   }
 
-  private void removeAsSlow(PeerAddress node) {
-    stragglers.onMove();
-    if (runners.isReplaceable(node)) {
-      LOG.warn("{} is slow, and leaves in stage {}", registry.nameOf(node), past.size());
-      registry.drops.onSlow(node);
-      registry.speeds.recordStarved(registry.nameOf(node));
-      remove(List.of(node), /* away= */ false);
+  /** Says whether a node has left in the middle of the stage. */
+  private boolean reviewStragglers() {
+    List<Straggler> late = orders == null ? List.of() : orders.takeStragglers();
+    if (late.isEmpty()) {
+      return false;
     }
+    Optional<Straggler> leaver;
+    if (orders.isReplaying()) {
+      leaver = late.stream().filter(it -> stragglers.shouldLeaveReplay(view, it)).findFirst();
+    } else {
+      late.forEach(it -> registry.speeds.recordLate(nameOf(it.node()), it.slowness()));
+      leaver = late.stream().filter(it -> stragglers.shouldLeave(view, it)).findFirst();
+    }
+    leaver.ifPresent(it -> removeAsSlow(view.nodes.get(it.node())));
+    return leaver.isPresent();
+  }
+
+  private String nameOf(int node) {
+    return registry.nameOf(view.nodes.get(node));
+  }
+
+  private void removeAsSlow(PeerAddress node) {
+    LOG.warn("{} is slow, and leaves in stage {}", registry.nameOf(node), past.size());
+    stragglers.onMove();
+    registry.drops.onSlow(node);
+    registry.speeds.recordStarved(registry.nameOf(node));
+    remove(List.of(node), /* away= */ false);
   }
 
   private void remove(Collection<PeerAddress> nodes, boolean away) {
     int stage = history.size() - 1;
     nodes.forEach(node -> absent.onLeft(node, runners.shardsOf(node).toArray(), stage, away));
-    runners.remove(nodes);
+    runners.remove(nodes, profile.shareDone());
     runners.nodes().forEach(node -> registry.join(id, node));
     replayed = 0;
     viewChanged = true;
@@ -304,7 +330,7 @@ final class ResidentAttempt implements EpochWorkers {
     int first = orders.firstStage();
     for (int number = first; number < past.size(); number++) {
       PastStage stage = past.get(number);
-      Outcome outcome = order(number, stage.code, allNodes(), 0);
+      Outcome outcome = order(number, stage.code, allNodes());
       if (outcome.failed()) {
         return outcome;
       }
@@ -320,7 +346,8 @@ final class ResidentAttempt implements EpochWorkers {
   }
 
   private Outcome announce() {
-    GridSeats.Grid grid = registry.seats.seat(runners.nodes(), settings);
+    orders = null;
+    GridSeats.Grid grid = registry.seats.seat(runners.nodes(), settings, registry::slownessNow);
     Map<PeerAddress, Integer> places = new HashMap<>();
     grid.nodes().forEach(node -> places.put(node, places.size()));
     int[] byShard = new int[runners.shards()];
@@ -375,9 +402,13 @@ final class ResidentAttempt implements EpochWorkers {
     return busy;
   }
 
-  private Outcome order(int stage, EncodedStage code, BitSet busy, long patienceMillis) {
+  private Outcome order(int stage, EncodedStage code, BitSet busy) {
     replayed = stage;
-    return await(orders.run(stage, history, code, busy, patienceMillis));
+    Outcome outcome = await(orders.run(stage, history, code, busy));
+    if (!outcome.failed() && orders.isReplaying()) {
+      stragglers.afterReplayedStage(view, outcome);
+    }
+    return outcome;
   }
 
   private Outcome await(CompletableFuture<Outcome> answer) {
@@ -389,7 +420,7 @@ final class ResidentAttempt implements EpochWorkers {
         registry.onProgress();
         return outcome;
       }
-      if (reviewNodes()) {
+      if (reviewNodes() || reviewStragglers()) {
         return Outcome.of(Failure.ofCallee(Failure.Kind.WITHDRAWN, "the view has changed"));
       }
     }
@@ -404,7 +435,7 @@ final class ResidentAttempt implements EpochWorkers {
         NANOSECONDS.toMillis(outcome.exchangeNanos),
         NANOSECONDS.toMillis(outcome.slowestShardNanos),
         outcome.slowestShard,
-        registry.nameOf(view.nodes.get(outcome.lastNode)),
+        nameOf(outcome.lastNode),
         outcome.bytesSent);
   }
 

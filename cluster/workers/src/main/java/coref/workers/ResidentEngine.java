@@ -287,7 +287,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
             .filter(node -> !spared.contains(node.getValue()) || needed.contains(node.getKey()))
             .map(Map.Entry::getValue)
             .toList();
-    return new ShardRunners(nodes.isEmpty() ? present.values() : nodes, holders);
+    return new ShardRunners(
+        nodes.isEmpty() ? present.values() : nodes, holders, registry::slownessNow);
   }
 
   /**

@@ -1,15 +1,19 @@
 package coref.workers;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.workers.protocol.View;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -18,6 +22,23 @@ final class ShardRunners {
   /** In percent. Below it a shard is better off where its pages are warm. */
   private static final int STEAL_MARGIN = 8;
 
+  /** Every later barrier waits for a standby that joins, and it was left out for being slow. */
+  private static final double STANDBY_FACTOR = 2;
+
+  /** A pass may be further than it is estimated to be, so a replay always counts. */
+  private static final double MIN_SHARE_DONE = 0.25;
+
+  /** A successor knows how many stages have run, but not yet which. */
+  private static final double SHARE_DONE_AT_TAKEOVER = 0.5;
+
+  /**
+   * What the busiest taker of a node's shards would do, in shards on a usual node.
+   *
+   * @param load with those that it has already
+   */
+  record Move(double replayedShards, double load) {}
+
+  private final ToDoubleFunction<PeerAddress> slowness;
   private final List<List<PeerAddress>> holders;
   private final PeerAddress[] runners;
 
@@ -30,40 +51,100 @@ final class ShardRunners {
   /** The shards whose runners have yet to be told of them. */
   final BitSet moved = new BitSet();
 
+  /** The shards whose runners have yet to catch up on the stages so far. */
+  final BitSet replaying = new BitSet();
+
   /**
    * @param nodes those that take part
    * @param holders by shard, the nodes that have its files and may run it, with the runner first
+   * @param slowness how long a node takes for a task at present, against a usual one
    */
-  ShardRunners(Collection<PeerAddress> nodes, List<List<PeerAddress>> holders) {
+  ShardRunners(
+      Collection<PeerAddress> nodes,
+      List<List<PeerAddress>> holders,
+      ToDoubleFunction<PeerAddress> slowness) {
     this.holders = holders;
+    this.slowness = slowness;
     runners = new PeerAddress[holders.size()];
     nodes.forEach(node -> loads.put(node, 0));
     holders.forEach(standbys::addAll);
     standbys.removeIf(loads::containsKey);
-    IntStream.range(0, runners.length).forEach(this::place);
+    for (int shard = 0; shard < runners.length; shard++) {
+      int placed = shard;
+      holders.get(shard).stream()
+          .filter(loads::containsKey)
+          .findFirst()
+          .ifPresent(node -> assign(placed, node));
+    }
+    replaceLost(0);
+    replaying.clear();
   }
 
-  private void place(int shard) {
-    holders.get(shard).stream()
-        .filter(loads::containsKey)
-        .findFirst()
-        .ifPresentOrElse(node -> assign(shard, node), () -> replace(shard));
+  private void replaceLost(double shareDone) {
+    IntStream lost =
+        IntStream.range(0, runners.length).filter(shard -> !loads.containsKey(runners[shard]));
+    chooseTakers(lost, shareDone)
+        .forEach(
+            (shard, taker) -> {
+              assign(shard, taker);
+              replaying.set(shard);
+            });
   }
 
   /**
-   * On the least loaded holder, so that a lost node's shards are replayed side by side. If none is
-   * left, a standby joins, or else the least loaded node fetches the files.
+   * For each shard, the other holder that would be through its replays and the rest of the pass
+   * soonest. So a node's shards are replayed side by side, and not by a slow node. If no holder is
+   * left, any node fetches the files. The shards with the least choice choose first.
    */
-  private void replace(int shard) {
-    Comparator<PeerAddress> byLoad = Comparator.comparing(loads::get);
-    assign(
-        shard,
-        holders.get(shard).stream()
-            .filter(loads::containsKey)
-            .min(byLoad)
-            .or(() -> holders.get(shard).stream().filter(standbys::contains).findFirst())
-            .or(() -> loads.keySet().stream().min(byLoad))
-            .orElseThrow());
+  private Map<Integer, PeerAddress> chooseTakers(IntStream shards, double shareDone) {
+    double done = Math.max(MIN_SHARE_DONE, shareDone);
+    Multiset<PeerAddress> replays = HashMultiset.create();
+    replaying.stream().forEach(shard -> replays.add(runners[shard]));
+    Multiset<PeerAddress> taken = HashMultiset.create();
+    ToDoubleFunction<PeerAddress> time =
+        node ->
+            costOf(node)
+                * (1 + taken.count(node) + done * replays.count(node) + (1 - done) * loadOf(node));
+    Comparator<Integer> byChoice =
+        Comparator.comparingDouble(
+            shard -> otherHolders(shard).stream().mapToDouble(node -> 1 / costOf(node)).sum());
+    Map<Integer, PeerAddress> takers = new LinkedHashMap<>();
+    for (int shard : shards.boxed().sorted(byChoice).toList()) {
+      List<PeerAddress> able = otherHolders(shard);
+      PeerAddress taker =
+          Collections.min(able.isEmpty() ? nodes() : able, Comparator.comparingDouble(time));
+      takers.put(shard, taker);
+      taken.add(taker);
+    }
+    return takers;
+  }
+
+  private List<PeerAddress> otherHolders(int shard) {
+    return holders.get(shard).stream()
+        .filter(node -> !node.equals(runners[shard]))
+        .filter(node -> loads.containsKey(node) || standbys.contains(node))
+        .toList();
+  }
+
+  private double costOf(PeerAddress node) {
+    return slowness.applyAsDouble(node) * (loads.containsKey(node) ? 1 : STANDBY_FACTOR);
+  }
+
+  private int loadOf(PeerAddress node) {
+    return loads.getOrDefault(node, 0);
+  }
+
+  /** What {@link #remove} would cost for a node that {@linkplain #isReplaceable can leave}. */
+  Move planMove(PeerAddress leaver, double shareDone) {
+    Multiset<PeerAddress> taken =
+        HashMultiset.create(chooseTakers(shardsOf(leaver), shareDone).values());
+    double replayed = 0;
+    double load = 0;
+    for (PeerAddress taker : taken.elementSet()) {
+      replayed = Math.max(replayed, costOf(taker) * taken.count(taker));
+      load = Math.max(load, costOf(taker) * (taken.count(taker) + loadOf(taker)));
+    }
+    return new Move(replayed, load);
   }
 
   private void assign(int shard, PeerAddress node) {
@@ -76,7 +157,6 @@ final class ShardRunners {
   /** Gives each shard to its runner in an earlier distributor's view, if that one is present. */
   void continueFrom(View former, Collection<PeerAddress> present) {
     former.nodes.stream().filter(present::contains).forEach(node -> loads.putIfAbsent(node, 0));
-    BitSet lost = new BitSet();
     for (int shard = 0; shard < runners.length; shard++) {
       PeerAddress runner = former.nodes.get(former.runner(shard));
       if (loads.containsKey(runner)) {
@@ -84,10 +164,9 @@ final class ShardRunners {
       } else {
         loads.merge(runners[shard], -1, Integer::sum);
         runners[shard] = null;
-        lost.set(shard);
       }
     }
-    lost.stream().forEach(this::replace);
+    replaceLost(SHARE_DONE_AT_TAKEOVER);
   }
 
   /**
@@ -131,30 +210,24 @@ final class ShardRunners {
 
   /** Whether its shards could move without any being fetched. */
   boolean isReplaceable(PeerAddress node) {
-    return loads.size() > 1
-        && shardsOf(node)
-            .allMatch(
-                shard ->
-                    holders.get(shard).stream()
-                        .anyMatch(other -> !other.equals(node) && isAvailable(other)));
-  }
-
-  private boolean isAvailable(PeerAddress node) {
-    return loads.containsKey(node) || standbys.contains(node);
+    return loads.size() > 1 && shardsOf(node).noneMatch(shard -> otherHolders(shard).isEmpty());
   }
 
   /** Lets a node take part again, and run these shards. */
   void giveBack(PeerAddress node, int[] shards) {
     loads.putIfAbsent(node, 0);
     IntStream.of(shards).forEach(shard -> assign(shard, node));
+    IntStream.of(shards).forEach(replaying::clear);
   }
 
-  /** At least one node has to stay. */
-  void remove(Collection<PeerAddress> nodes) {
+  /**
+   * At least one node has to stay.
+   *
+   * @param shareDone of the pass's work
+   */
+  void remove(Collection<PeerAddress> nodes, double shareDone) {
     nodes.forEach(loads::remove);
     nodes.forEach(standbys::remove);
-    IntStream.range(0, runners.length)
-        .filter(shard -> !loads.containsKey(runners[shard]))
-        .forEach(this::replace);
+    replaceLost(shareDone);
   }
 }

@@ -12,12 +12,19 @@ import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
+import coref.workers.stragglers.Straggler;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 
 /**
  * Sends the orders of one view to the rows' leaders.
@@ -34,12 +41,21 @@ final class StageOrders {
   /** Each has a window of unacknowledged mail of its own. */
   private static final int CONCURRENT_RESENDS = 3;
 
+  private static final Duration STRAGGLER_POLL_INTERVAL = Duration.ofMillis(500);
+
   private static final EncodedStage NO_CODE = new EncodedStage(false, false, false, new byte[0]);
 
   private final WorkerRegistry registry;
   private final View view;
   private final Map<Integer, Integer> reached;
   private final Map<Integer, CompletableFuture<Outcome>> resends = new HashMap<>();
+
+  /** By row, the answers to the stage under way. */
+  private final Map<Integer, CompletableFuture<Outcome>> watched = new TreeMap<>();
+
+  private Queue<Straggler> stragglers = new ConcurrentLinkedQueue<>();
+  private long askedAt;
+  private boolean replays;
 
   /**
    * @param reached by shard, the last stage for which it had its mail as the view began, unless 0
@@ -80,16 +96,19 @@ final class StageOrders {
    *
    * @param busy the nodes that may have something to do
    */
-  CompletableFuture<Outcome> run(
-      int stage, StageHistory history, EncodedStage code, BitSet busy, long patienceMillis) {
+  CompletableFuture<Outcome> run(int stage, StageHistory history, EncodedStage code, BitSet busy) {
     RunOrder order = new RunOrder(stage, history, shardsPast(stage), code);
-    if (order.ahead().isEmpty()) {
-      return send(RpcMethod.ROW_RUN, order, busy, patienceMillis);
+    replays = !order.ahead().isEmpty();
+    watched.clear();
+    askedAt = registry.scheduler.nanoTime();
+    stragglers = new ConcurrentLinkedQueue<>();
+    if (!replays) {
+      return send(RpcMethod.ROW_RUN, order, busy);
     }
     BitSet replaying = runnersOf(shardsBehind(stage));
     replaying.and(busy);
     OutcomeCollector both = new OutcomeCollector();
-    both.expect(send(RpcMethod.ROW_RUN, order, replaying, 0));
+    both.expect(send(RpcMethod.ROW_RUN, order, replaying));
     for (int later = stage; later <= stage + MAX_STAGES_IN_ADVANCE; later++) {
       if (!resends.containsKey(later)) {
         resends.put(later, resendInTurn(later));
@@ -97,6 +116,31 @@ final class StageOrders {
     }
     both.expect(resends.remove(stage));
     return both.close();
+  }
+
+  /** Whether some shards are past the stage that was last ordered. */
+  boolean isReplaying() {
+    return replays;
+  }
+
+  /**
+   * Those that the leaders have reported since the last call. It also asks the rows that are still
+   * at work again, without waiting for them.
+   */
+  List<Straggler> takeStragglers() {
+    if (registry.scheduler.since(askedAt).compareTo(STRAGGLER_POLL_INTERVAL) >= 0) {
+      askedAt = registry.scheduler.nanoTime();
+      watched.values().removeIf(CompletableFuture::isDone);
+      Queue<Straggler> ofThisStage = stragglers;
+      byte[] question = view.message(0).varint(replays ? 1 : 0).toBytes();
+      for (int row : watched.keySet()) {
+        var unused =
+            registry
+                .callLeader(view, row, RpcMethod.ROW_PROGRESS, question)
+                .thenAccept(answer -> ofThisStage.addAll(answer.stragglers));
+      }
+    }
+    return Stream.generate(stragglers::poll).takeWhile(Objects::nonNull).toList();
   }
 
   private CompletableFuture<Outcome> resendInTurn(int stage) {
@@ -107,17 +151,15 @@ final class StageOrders {
             before ->
                 before.failed()
                     ? completedFuture(before)
-                    : send(RpcMethod.ROW_RESEND, order, runnersOf(order.ahead()), 0));
+                    : send(RpcMethod.ROW_RESEND, order, runnersOf(order.ahead())));
   }
 
-  private CompletableFuture<Outcome> send(
-      RpcMethod method, RunOrder order, BitSet nodes, long patienceMillis) {
+  private CompletableFuture<Outcome> send(RpcMethod method, RunOrder order, BitSet nodes) {
     Duration silence = registry.drops.maxSilence();
     ByteWriter run = order.writeTo(view.message(0));
     byte[] message =
         view.message(0)
             .bytes(nodes.toByteArray())
-            .varint(patienceMillis)
             .varint(silence.toMillis())
             .varint(order.number())
             .bytes(run)
@@ -126,6 +168,9 @@ final class StageOrders {
     OutcomeCollector all = new OutcomeCollector();
     for (int row : nodes.stream().map(view::rowOf).distinct().toArray()) {
       CompletableFuture<Outcome> answer = registry.callLeader(view, row, method, message);
+      if (method == RpcMethod.ROW_RUN) {
+        watched.put(row, answer);
+      }
       all.expect(watch.watch(view, Failure.DISTRIBUTOR, view.leader(row), answer));
     }
     return all.close();

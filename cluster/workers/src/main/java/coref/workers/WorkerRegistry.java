@@ -45,6 +45,9 @@ final class WorkerRegistry {
   /** A worker is told its slowness again once that has changed by this share. */
   private static final double MAX_SLOWNESS_ERROR = 0.1;
 
+  /** For a node that is cold, stalls or is impaired, which its tasks' times may not show. */
+  private static final double MIN_SLOWNESS_IF_UNWELL = 4;
+
   /**
    * @param since when the distributor first heard of it, without a break
    */
@@ -158,6 +161,12 @@ final class WorkerRegistry {
   synchronized boolean asksToBeSpared(PeerAddress node) {
     Heartbeat.Reply reply = entry(node).reply;
     return reply != null && reply.asksToBeSpared();
+  }
+
+  /** How long it would take for a task now, against a usual node. */
+  synchronized double slownessNow(PeerAddress node) {
+    boolean unwell = asksToBeSpared(node) || impaired.containsKey(node) || drops.isSlow(node);
+    return Math.max(unwell ? MIN_SLOWNESS_IF_UNWELL : 0, speeds.current(nameOf(node)));
   }
 
   /** See {@link Heartbeat.Reply}. */

@@ -104,7 +104,7 @@ final class GridBench {
             .toList();
     return new ResidentAttempt(
         registry,
-        new ShardRunners(nodes, holders),
+        new ShardRunners(nodes, holders, node -> 1),
         base,
         ExchangeSettings.STANDARD,
         new byte[0],

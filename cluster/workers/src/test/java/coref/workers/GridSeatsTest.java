@@ -25,7 +25,7 @@ class GridSeatsTest {
   }
 
   private View view(Set<PeerAddress> nodes) {
-    GridSeats.Grid grid = seats.seat(nodes, SETTINGS);
+    GridSeats.Grid grid = seats.seat(nodes, SETTINGS, node -> 1);
     View.Id id = new View.Id(1, 1, 1);
     return View.of(
         new View(id, grid.nodes(), grid.rows(), new int[0], new int[0], 1, SETTINGS).toBytes());
@@ -93,6 +93,17 @@ class GridSeatsTest {
         assertThat(called.get(view.relay(from, to))).contains(to);
       }
     }
+  }
+
+  @Test
+  void aSlowNodeThatStandsInDoesNotTakeALostLeadersSeat() {
+    Set<PeerAddress> nodes = nodes(501);
+    seats.arrange(nodes(500), SETTINGS, node -> 1);
+    nodes.removeIf(node -> node.port() == 0);
+    seats.seat(nodes, SETTINGS, node -> node.port() == 500 ? 10 : 1);
+
+    assertThat(view(nodes).nodes.indexOf(new PeerAddress("n", 500)))
+        .isGreaterThanOrEqualTo(14 * 32);
   }
 
   @Test

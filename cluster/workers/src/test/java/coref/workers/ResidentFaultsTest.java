@@ -113,6 +113,23 @@ class ResidentFaultsTest {
   }
 
   @Test
+  void onlyTheTakersRunAReplayAndTheyDoNotWaitForTheOthersMail() {
+    start(150);
+    cluster.nodes.forEach(node -> node.heapBytes = 0); // No task is lent.
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(100).toNanos());
+    EpochWorkers attempt = underWay();
+    for (int stage = 1; stage < 20; stage++) {
+      attempt.run(SCATTER);
+    }
+    int orders = cluster.network.callsByMethod.get(RpcMethod.RUN);
+    node(70).exit(KILLED);
+
+    assertThat(timeOfStage(attempt)).isLessThan(Duration.ofMillis(20 * 100 + 1000));
+    assertThat(cluster.network.callsByMethod.get(RpcMethod.RUN) - orders)
+        .isLessThanOrEqualTo(2 * 150 + 20 * 2);
+  }
+
+  @Test
   void aNodeThatAnswersAgainEndsTheReplayAndKeepsItsShards() {
     start(8);
     EpochWorkers attempt = lateInADay();

@@ -205,7 +205,6 @@ final class SimulatedCluster {
           View.Id.read(in);
           in.skipBytes();
           in.varint();
-          in.varint();
           in.count();
           in = new ByteReader(in.bytes());
         }

@@ -134,6 +134,7 @@ final class Participant {
     return switch (method) {
       case ROW_RUN -> rowLeader.passOn(RpcMethod.RUN, in);
       case ROW_RESEND -> rowLeader.passOn(RpcMethod.RESEND, in);
+      case ROW_PROGRESS -> rowLeader.stragglers(in.count() == 1);
       case RESEND -> resend(RunOrder.read(in));
       case RUN -> receiveAndRun(RunOrder.read(in), in);
       case MAIL, RELAY, ROW_MAIL -> receive(method, in, payload);

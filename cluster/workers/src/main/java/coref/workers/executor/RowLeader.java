@@ -20,22 +20,28 @@ final class RowLeader {
   private final Peers peers;
   private final Scheduler loop;
   private final RowMail rowMail;
+  private StragglerWatch watch;
 
   RowLeader(Peers peers, Scheduler loop, RowMail rowMail) {
     this.peers = peers;
     this.loop = loop;
     this.rowMail = rowMail;
+    watch = new StragglerWatch(loop, peers);
   }
 
   /** Has the row's nodes run a stage or resend its mail, and then its relays pass that on. */
   CompletableFuture<Outcome> passOn(RpcMethod method, ByteReader in) {
     BitSet busy = BitSet.valueOf(in.bytes());
-    StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
+    StragglerWatch stragglers = new StragglerWatch(loop, peers);
     SilenceWatch silence =
         new SilenceWatch(loop, peers.transport(), Duration.ofMillis(in.varint()));
     int stage = in.count();
     byte[] order = in.bytes();
-    Map<Integer, byte[]> mail = method == RpcMethod.RUN ? rowMail.take(stage - 1) : Map.of();
+    Map<Integer, byte[]> mail = Map.of();
+    if (method == RpcMethod.RUN) {
+      mail = rowMail.take(stage - 1);
+      watch = stragglers;
+    }
     OutcomeCollector ran = new OutcomeCollector();
     for (int node : peers.ownRow().filter(busy::get).toArray()) {
       byte[] own = mail.containsKey(node) ? withMail(order, mail.get(node)) : order;
@@ -43,9 +49,13 @@ final class RowLeader {
       ran.expect(stragglers.watch(node, silence.watch(peers.view(), peers.self(), node, run)));
     }
     return ran.close()
-        .applyToEither(stragglers.verdict(), first -> first)
         .thenComposeAsync(
             row -> row.failed() ? completedFuture(row) : passMailOn(stage, row), loop);
+  }
+
+  /** Of the last order to run a stage. */
+  CompletableFuture<Outcome> stragglers(boolean replaying) {
+    return watch.stragglers(replaying);
   }
 
   private static byte[] withMail(byte[] order, byte[] mail) {

@@ -28,7 +28,6 @@ public record Failure(Kind kind, int node, int reporter, String message, byte[] 
     REFUSED,
     /** The node knows a later distributor. */
     DEPOSED,
-    SLOW,
     INPUT_OUTPUT,
     BUG
   }

@@ -4,6 +4,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.workers.stragglers.Straggler;
 import coref.workers.stragglers.TaskTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,9 @@ public final class Outcome {
 
   /** In the answer to a view: by shard, the last stage for which it has its mail, unless 0. */
   public final Map<Integer, Integer> reached = new HashMap<>();
+
+  /** In a row leader's answer to the question for them. */
+  public final List<Straggler> stragglers = new ArrayList<>();
 
   /** Of all writes and mail. A stage that is run again must give the same. */
   public long digest;
@@ -107,6 +111,7 @@ public final class Outcome {
     relays.or(other.relays);
     lightMail.addAll(other.lightMail);
     reached.putAll(other.reached);
+    stragglers.addAll(other.stragglers);
     digest += other.digest;
     bytesWritten += other.bytesWritten;
     tablesRead = tablesRead.union(other.tablesRead);
@@ -145,6 +150,8 @@ public final class Outcome {
     lightMail.forEach(out::bytes);
     out.varint(reached.size());
     reached.forEach((shard, stage) -> out.varint(shard).varint(stage));
+    out.varint(stragglers.size());
+    stragglers.forEach(straggler -> straggler.writeTo(out));
     times.writeTo(out);
     out.signed(lentShard).varint(mayLendLater ? 1 : 0);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
@@ -184,6 +191,9 @@ public final class Outcome {
     }
     for (int left = in.items(); left > 0; left--) {
       outcome.reached.put(in.count(), in.count());
+    }
+    for (int left = in.items(); left > 0; left--) {
+      outcome.stragglers.add(Straggler.read(in));
     }
     outcome.times.readFrom(in);
     outcome.lentShard = (int) in.signed();

@@ -45,7 +45,14 @@ public final class NodeSpeeds {
   /** The first few stages are not yet taken at their word. */
   private static final double MIN_WEIGHT = 0.5;
 
+  /** As {@link #MEMORY_MILLIS}, for the present pace: about one long stage. */
+  private static final double PRESENT_MILLIS = 500;
+
   private final Map<String, Double> excess = new HashMap<>();
+
+  /** It has no limit, so it shows at once how slow a node has turned. */
+  private final Map<String, Double> present = new HashMap<>();
+
   private double weight;
 
   /** It calls {@code runnerOfShard} without this lock, since that may take another. */
@@ -73,6 +80,20 @@ public final class NodeSpeeds {
     byNode.forEach(
         (node, millis) ->
             excess.merge(node, news * (Math.min(MAX_RATIO, millis / usual) - 1), Double::sum));
+    double stale = Math.exp(-usual / PRESENT_MILLIS);
+    present.keySet().retainAll(byNode.keySet());
+    byNode.forEach(
+        (node, millis) -> present.put(node, stale * current(node) + (1 - stale) * millis / usual));
+  }
+
+  /** The node is this much slower in a stage that has yet to end. */
+  public synchronized void recordLate(String node, double ratio) {
+    present.put(node, Math.max(current(node), ratio));
+  }
+
+  /** Its slowness in the last stages, or over a day if it has had no part in those. */
+  public synchronized double current(String node) {
+    return present.getOrDefault(node, slowness(node));
   }
 
   /**
