@@ -39,6 +39,7 @@ final class AttemptDiskSpace {
   private final Manifest base;
   private final DraftSnapshot draft;
   private final LongSupplier mentions;
+  private final boolean areMergesOverdue;
   private LongSupplier freeBytes;
   private DiskBudget.Allowance allowance;
 
@@ -54,6 +55,7 @@ final class AttemptDiskSpace {
     this.base = base;
     this.draft = draft;
     this.mentions = mentions;
+    this.areMergesOverdue = diskBudget.isCompactionOverdue(base);
   }
 
   /** For a pass that may advance a refit. */
@@ -150,11 +152,14 @@ final class AttemptDiskSpace {
     if (isDay()
         && diskBudget.mayDeferMerges(base.resolution().mentions())
         && allowance().freeRatio() > 0) {
-      return MergeTiming.DEFERRED;
+      return diskBudget.pacesMerges(allowance()) ? MergeTiming.PACED : MergeTiming.DEFERRED;
     }
-    return mentions.getAsLong() > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
-        ? MergeTiming.HURRIED
-        : MergeTiming.ORDINARY;
+    if (mentions.getAsLong() == 0 || allowance().freeRatio() < DiskBudget.CRITICAL_SPACE_RATIO) {
+      return MergeTiming.ORDINARY;
+    }
+    boolean isFeed =
+        mentions.getAsLong() < EpochWorkers.MAX_LIGHT_MENTIONS * base.sharding().shards();
+    return isFeed && areMergesOverdue ? MergeTiming.BESIDE_FEED : MergeTiming.HURRIED;
   }
 
   /** Repeats and erasures count too. */

@@ -50,8 +50,8 @@ import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
 import coref.store.AccessStore;
+import coref.store.BorrowedReserve;
 import coref.store.DiskReserve;
-import coref.store.RebuildReserve;
 import coref.store.Storage;
 import coref.store.backup.UploadTask;
 import coref.store.log.AdmissionLog;
@@ -85,6 +85,10 @@ public final class NodeServer implements Deployment {
   private static final Duration LOG_WRITER_TIMEOUT = Duration.ofMillis(500);
   private static final Duration RESPONSE_OWNER_TIMEOUT = Duration.ofMillis(10);
   private static final Duration SIZE_CHECK_PAUSE = Duration.ofSeconds(1);
+
+  /** Less than a feed's epoch takes where disks are full. */
+  private static final Duration EPOCH_WATCH_PAUSE = Duration.ofMillis(500);
+
   private static final byte[] NOTHING = {};
 
   private final NodeConfig node;
@@ -105,6 +109,7 @@ public final class NodeServer implements Deployment {
   private final PositionWriter positionWriter;
   private final NodeClients nodeClients;
   private final BacklogQuota backlog;
+  private final BorrowedReserve borrowedReserve = new BorrowedReserve(System::nanoTime);
   private final RpcServer.RpcHandler relay;
   private final RpcServer.RpcHandler responseOwner;
   private Gateway gateway;
@@ -187,6 +192,10 @@ public final class NodeServer implements Deployment {
     preloader = new ShardPreloader(server, gateway::lastSeen, cluster::storedShards);
     new RpcServer(peerLoop, node, this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
+    Periodic.start(
+        "borrowed-reserve",
+        EPOCH_WATCH_PAUSE,
+        () -> gateway.lastSeen().ifPresent(borrowedReserve::note));
     Periodic.start("grown-size", SIZE_CHECK_PAUSE, cluster::noteSize);
     AccessTokens tokens = new AccessTokens(node.secret().adminToken());
     URI url = gateway.listen(loop, ClientListener.of(node), tokens);
@@ -407,7 +416,7 @@ public final class NodeServer implements Deployment {
         gateway
             .lastSeen()
             .filter(newest -> node.keepsRebuildReserve())
-            .map(newest -> RebuildReserve.freeOnEachDisk(newest, storage.blobs(), disks))
+            .map(newest -> borrowedReserve.freeOnEachDisk(newest, storage.blobs(), disks))
             .orElse(0L);
     return DiskReserve.usableBytes(node.segments()) - reserve;
   }

@@ -5,6 +5,7 @@ import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.BlobStore;
+import coref.store.BorrowedReserve;
 import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
 import coref.store.Redundancy;
@@ -37,6 +38,12 @@ public final class DiskBudget {
   /** The time from a publication until what it replaced has been deleted from the disks. */
   public static final Duration GC_DELAY = GarbageCollector.FULL_RETENTION.plusSeconds(20);
 
+  /** It leaves an epoch without mentions the first chance. */
+  private static final Duration FEED_MERGE_INTERVAL = GC_DELAY.plusSeconds(25);
+
+  /** So many days may catch up after an outage at full speed. */
+  private static final int MAX_OWED_DAYS = 3;
+
   /** With a smaller {@link Allowance#freeRatio}, even mentions wait for merges that make room. */
   public static final double CRITICAL_SPACE_RATIO = 0.05;
 
@@ -63,12 +70,6 @@ public final class DiskBudget {
 
   /** Merges leave the room for so large a share of new mentions. */
   private static final double DAY_SHARE = 0.04;
-
-  /**
-   * They may always borrow this share of the rebuild's reserve, and all of it in an idle epoch
-   * while mentions are refused.
-   */
-  private static final double BORROWED_SHARE = 0.25;
 
   /** A node that has space for fewer may be refusing every request. */
   private static final long FEW_MENTIONS = 50_000;
@@ -97,6 +98,13 @@ public final class DiskBudget {
   private final LongSupplier clock;
   private Long noSpaceSince;
   private long builtAt;
+
+  /** When the last epoch was built that is more than a feed's. */
+  private long largeEpochAt;
+
+  /** The days that have put their merges off, less the epochs that have made up for one. */
+  private int owedDays;
+
   private int failures;
   private int failuresWithoutRoom;
   private int failedSlices;
@@ -118,6 +126,7 @@ public final class DiskBudget {
     this.clock = clock;
     needsCompaction = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
     builtAt = clock.getAsLong();
+    largeEpochAt = builtAt;
   }
 
   /**
@@ -146,12 +155,16 @@ public final class DiskBudget {
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
     long reserve = keepsReserve ? RebuildReserve.freeOnEachDisk(base, copies, shards) : 0;
     double freeRatio = Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1);
+    // While mentions are refused, an idle epoch may borrow the whole reserve.
     boolean digsOut = mentions == 0 && freeRatio < CRITICAL_SPACE_RATIO;
     long wholeReserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
     if (wholeReserve > 0 && !digsOut) {
       // What merges replace stays for a minute, and a day that came meanwhile would be refused.
       long day = roomForDay(base);
-      left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * wholeReserve)));
+      left =
+          Math.max(
+              left - reserve - day,
+              Math.min(left, (long) (BorrowedReserve.MAX_SHARE * wholeReserve)));
     }
     // Garbage that was tolerated while the disks had space must not keep a refit from running.
     boolean refitWaits = diskSpace == RefitDiskSpace.NOT_YET && noSpaceSince != null;
@@ -272,9 +285,14 @@ public final class DiskBudget {
     needsCompaction =
         allowance.freeRatio < CompactionLimits.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
     owesMerges = merging.leavesMerges(owesMerges, next);
-    hasTriedMerges |= merging == MergeTiming.CATCHING_UP;
+    hasTriedMerges |= merging.catchesUp();
     unmergedRevisions = owesMerges ? unmergedRevisions : 0;
+    owedDays += merging == MergeTiming.DEFERRED ? 1 : merging.catchesUp() ? -1 : 0;
+    owedDays = owesMerges ? Math.max(0, owedDays) : 0;
     builtAt = clock.getAsLong();
+    if (merging.catchesUp() || merging.isOfDay() || MergeTiming.isLarge(next)) {
+      largeEpochAt = builtAt;
+    }
   }
 
   /**
@@ -294,10 +312,28 @@ public final class DiskBudget {
    * that is large enough to have old segments. It is published only if it has merged some.
    */
   public boolean isCompactionDue(Manifest base) {
+    return wantsMerges(base) && hasPassed(GC_DELAY, largeEpochAt);
+  }
+
+  /** Whether a feed has kept such an epoch out for so long that its own has to do the merges. */
+  public boolean isCompactionOverdue(Manifest base) {
+    return failures == 0
+        && base.resolution().refit() == null
+        && base.erasures().purge() == null
+        && wantsMerges(base)
+        && hasPassed(FEED_MERGE_INTERVAL, largeEpochAt);
+  }
+
+  private boolean wantsMerges(Manifest base) {
     boolean inherited =
         !hasTriedMerges
             && onDisk(base, family -> true, family -> 1) >= CompactionLimits.DEFAULT.youngBytes();
-    return (needsCompaction || owesMerges || inherited) && hasPassed(GC_DELAY, builtAt);
+    return needsCompaction || owesMerges || inherited;
+  }
+
+  /** Whether a day has to merge, since days leave no time between them and the disks fill. */
+  public boolean pacesMerges(Allowance allowance) {
+    return owedDays >= MAX_OWED_DAYS && allowance.freeRatio < CompactionLimits.AMPLE_SPACE_RATIO;
   }
 
   /** A day that put its merges off has taken so many mentions that did not add to the corpus. */
@@ -317,6 +353,7 @@ public final class DiskBudget {
   public void mergesFailed() {
     failures++;
     builtAt = clock.getAsLong();
+    largeEpochAt = builtAt;
   }
 
   private boolean hasPassed(Duration time, long since) {

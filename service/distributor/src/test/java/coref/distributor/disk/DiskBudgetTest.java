@@ -1,5 +1,6 @@
 package coref.distributor.disk;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -14,6 +15,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.WriteSegmentsStage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,6 +76,47 @@ class DiskBudgetTest {
 
     now.addAndGet(DiskBudget.GC_DELAY.toNanos());
     assertThat(budget.isCompactionDue(day)).isFalse();
+  }
+
+  @Test
+  void aFeedThatNeverPausesTakesTheOwedMergesOnInOneEpochAtATime() {
+    AtomicLong now = new AtomicLong();
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, now::get);
+    Manifest day = written(20 << 20, 0);
+    DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
+    budget.built(ample, MergeTiming.DEFERRED, day);
+    List<Long> mergedAt = new ArrayList<>();
+
+    for (long second = 5; second <= 600; second += 5) {
+      now.set(SECONDS.toNanos(second));
+      if (budget.isCompactionOverdue(day)) {
+        mergedAt.add(second);
+        long merged = mergedAt.size() < 3 ? 8 << 20 : 0;
+        budget.built(ample, MergeTiming.BESIDE_FEED, written(1000 + merged, merged));
+      } else {
+        budget.built(ample, MergeTiming.HURRIED, written(1000, 0));
+      }
+    }
+
+    assertThat(mergedAt).containsExactly(75L, 150L, 225L);
+  }
+
+  @Test
+  void daysMergeFromTheFourthInARowIfTheDisksFillAndUntilOtherEpochsHaveCaughtUp() {
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, () -> 0);
+    DiskBudget.Allowance filling = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 0.5);
+    DiskBudget.Allowance ample = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 1);
+    for (int day = 1; day <= 20; day++) {
+      assertThat(budget.pacesMerges(ample)).isFalse();
+      assertThat(budget.pacesMerges(filling)).as("day %d", day).isEqualTo(day > 3);
+      budget.built(filling, day > 3 ? MergeTiming.PACED : MergeTiming.DEFERRED, written(1, 0));
+      budget.built(filling, MergeTiming.HURRIED, written(1, 0));
+    }
+
+    budget.built(filling, MergeTiming.BESIDE_FEED, written(8 << 20, 8 << 20));
+    assertThat(budget.pacesMerges(filling)).isFalse();
+    budget.built(filling, MergeTiming.DEFERRED, written(1, 0));
+    assertThat(budget.pacesMerges(filling)).isTrue();
   }
 
   @Test

@@ -28,7 +28,7 @@ public record CompactionLimits(
   public static final double LOW_SPACE_RATIO = 0.15;
 
   /** From this share on, more free space is no reason to tolerate more garbage. */
-  private static final double AMPLE_SPACE_RATIO = 2.0 / 3;
+  public static final double AMPLE_SPACE_RATIO = 2.0 / 3;
 
   private static final int IDLE_BUDGET_FILES = 3;
 
@@ -40,6 +40,9 @@ public record CompactionLimits(
 
   /** Its limit to garbage on nearly full disks, so that none of its merges frees under a fifth. */
   private static final double DAY_GARBAGE = 0.45;
+
+  /** Days in a row tolerate this share of the usual garbage, since they never catch up. */
+  private static final double PACED_GARBAGE_SHARE = 1.0 / 3;
 
   public static final CompactionLimits DEFAULT = new CompactionLimits(2 << 20, 8 << 20, 12, 0.6);
 
@@ -89,6 +92,17 @@ public record CompactionLimits(
     double garbage = minBudget > 0 ? DAY_GARBAGE : Double.POSITIVE_INFINITY;
     return new CompactionLimits(
         youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, garbage, freeBytes, 0);
+  }
+
+  /** For one of many days without a pause, which cannot leave its merges to any later time. */
+  public CompactionLimits forDayInARow() {
+    return new CompactionLimits(
+        youngBytes,
+        fileBytes,
+        DAY_RATIO_FACTOR * ratio,
+        maxGarbage * PACED_GARBAGE_SHARE,
+        freeBytes,
+        0);
   }
 
   /** For an epoch that merges only in proportion to what it writes, even on nearly full disks. */

@@ -323,7 +323,8 @@ public final class Compactor {
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget, boolean small) {
     // A small epoch waits until each file is on three disks, even one that was prepared.
     long fileBytes = small ? Math.min(limits.fileBytes(), limits.youngBytes()) : limits.fileBytes();
-    double draw = draw(small);
+    // If all shards lost the draw of an epoch that is to catch up, it would seem to have done so.
+    double draw = draw(small && limits.minBudget() == 0);
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
     List<MergePlan> full =
         Double.isInfinite(maxGarbage)
