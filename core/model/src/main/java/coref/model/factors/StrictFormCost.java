@@ -92,7 +92,7 @@ final class StrictFormCost {
   /** The rank of the first value of which this is a form. A link does not name its target. */
   private static int resembled(TopValues top, int form, CostsBySource costs) {
     for (int rank = 0; rank < form - 1; rank++) {
-      int link = ComparisonCache.get().compare(top.valueAt(form), top.valueAt(rank), costs);
+      int link = ComparisonCache.usual().compare(top.valueAt(form), top.valueAt(rank), costs);
       if (!ValueComparison.level(link).isTypicalOfRelatives()) {
         return rank;
       }
