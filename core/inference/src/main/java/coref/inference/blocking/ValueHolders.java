@@ -10,10 +10,11 @@ import coref.inference.schema.InferenceTables;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.BitSet;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
@@ -60,9 +61,11 @@ public final class ValueHolders {
 
   /** True of a mention's value if one of these may change its summary, and of a few others. */
   public static LongPredicate mayBeOneOf(long[] values) {
-    BitSet wanted = new BitSet();
-    LongStream.of(values).forEach(value -> wanted.set((int) (value & VALUE)));
-    return value -> wanted.get((int) (value & VALUE));
+    // Nearly every test fails, at its first slot. For a few values the set stays in the CPU's
+    // cache.
+    IntSet wanted = new IntOpenHashSet(values.length, 1 / 16f);
+    LongStream.of(values).forEach(value -> wanted.add((int) (value & VALUE)));
+    return value -> wanted.contains((int) (value & VALUE));
   }
 
   /** Stores what has been listed. */
