@@ -43,6 +43,9 @@ final class Admission {
    */
   private static final long MAX_EARLY_SUMMARIES = 2000;
 
+  /** A large pass that adds more than this share of the corpus often amends the model. */
+  private static final double AMENDING_SHARE = 0.01;
+
   /** Sends each mention to the shard of its id. */
   static final Plan<PassState> READ =
       step(
@@ -200,7 +203,10 @@ final class Admission {
   }
 
   private static boolean areFew(PassState pass) {
-    return !pass.mayFit && pass.read < MAX_EARLY_SUMMARIES * pass.workers.sharding().shards();
+    boolean mayWellAmend = pass.isLarge() && pass.read > AMENDING_SHARE * pass.previous.mentions();
+    return !pass.mayFit
+        && !mayWellAmend
+        && pass.read < MAX_EARLY_SUMMARIES * pass.workers.sharding().shards();
   }
 
   private static void takeResults(PassState pass, Counters results) {

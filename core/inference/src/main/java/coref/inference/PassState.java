@@ -36,9 +36,9 @@ final class PassState {
   private static final int MANY_SHARDS = 64;
 
   /** A pass of more mentions than both of these takes about as long as the largest expansion. */
-  private static final long MAX_QUEUING_MENTIONS = 10_000;
+  private static final long MAX_SMALL_MENTIONS = 10_000;
 
-  private static final long MAX_QUEUING_PER_SHARD = 100;
+  private static final long MAX_SMALL_PER_SHARD = 100;
 
   final Pipeline workers;
   final ResolutionState previous;
@@ -138,9 +138,13 @@ final class PassState {
 
   /** A pass that is large itself does all expansions, and needs no further epoch for them. */
   boolean releasesExpansions() {
-    long most = Math.max(MAX_QUEUING_MENTIONS, MAX_QUEUING_PER_SHARD * workers.sharding().shards());
-    return spec.releasesExpansions()
-        || (read > most && recovery() == null && !(spec.kind() instanceof PassKind.Feed));
+    return spec.releasesExpansions() || (isLarge() && recovery() == null);
+  }
+
+  /** Whether its time goes to tasks rather than to barriers, as that of a day does. */
+  boolean isLarge() {
+    return read > Math.max(MAX_SMALL_MENTIONS, MAX_SMALL_PER_SHARD * workers.sharding().shards())
+        && !(spec.kind() instanceof PassKind.Feed);
   }
 
   Marks allowedMarks() {
