@@ -59,6 +59,9 @@ public final class SubEntityExpander {
 
   private static final int MENTIONS_PER_CONFLICTING_VALUE = 64;
 
+  /** A large entity often sheds up to one in this many of its mentions, and is right otherwise. */
+  private static final int MENTIONS_PER_STRAY = 32;
+
   /** The most entities that one shard expands at a time. The largest go first. */
   private static final int MAX_ENTITIES_PER_SHARD = 4;
 
@@ -158,9 +161,9 @@ public final class SubEntityExpander {
   }
 
   /**
-   * If an entity had the most sub-entities allowed and has split between them, its collapsed units;
-   * otherwise none. Those units may still mix several true entities, and after the split nothing
-   * would show that.
+   * If an entity had the most sub-entities allowed and has split between them, by more than a few
+   * strays, its collapsed units; otherwise none. Those units may still mix several true entities,
+   * and after the split nothing would show that.
    */
   public static List<MoveUnit> unitsIfSplitWhenFull(
       StoredEntity before, List<UnpackedEntity> after) {
@@ -168,15 +171,17 @@ public final class SubEntityExpander {
       return List.of();
     }
     List<MoveUnit> collapsed = new ArrayList<>();
-    int successors = 0;
+    long largest = 0;
     for (UnpackedEntity successor : after) {
       List<MoveUnit> inherited =
           successor.units().stream()
               .filter(unit -> unit.isCollapsed() && unit.entity() == before.id())
               .toList();
-      successors += collapsed.addAll(inherited) ? 1 : 0;
+      collapsed.addAll(inherited);
+      largest = Math.max(largest, size(inherited));
     }
-    return successors > 1 && isFull(collapsed) ? collapsed : List.of();
+    boolean split = size(collapsed) - largest > size(collapsed) / MENTIONS_PER_STRAY;
+    return split && isFull(collapsed) ? collapsed : List.of();
   }
 
   /** Whether the units have no room for another sub-entity, and can be expanded at once. */

@@ -14,6 +14,7 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
+import coref.inference.schema.EntityMembers.MemberPage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
@@ -24,6 +25,7 @@ import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.NewMention;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.model.Summary;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,6 +88,27 @@ final class SubEntityExpanderTest {
     resolver.intercept(stage -> stage);
     resolver.advance();
     assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,false", "100,true"})
+  void aFullEntityIsExpandedOnlyIfMoreThanAFewStraysLeaveIt(int leaving, boolean expands) {
+    List<MoveUnit> units = new ArrayList<>();
+    for (int page = 0; page < 8; page++) {
+      int size = page == 0 ? leaving : 100;
+      Summary sum = TestPopulation.MODEL.empty();
+      filings("Henry", 0, size).forEach(one -> sum.add(TestPopulation.MODEL.summarize(one)));
+      units.add(MoveUnit.collapsed(1, List.of(new MemberPage(page, size)), sum, new long[0], 0));
+    }
+    Summary whole = UnpackedEntity.of(units, TestPopulation.MODEL).summary();
+    StoredEntity before =
+        new StoredEntity(1, StoredEntity.row(units, whole, true, 0), TestPopulation.MODEL, 1);
+    List<UnpackedEntity> after =
+        List.of(
+            UnpackedEntity.of(units.get(0)),
+            UnpackedEntity.of(units.subList(1, 8), TestPopulation.MODEL));
+
+    assertThat(SubEntityExpander.unitsIfSplitWhenFull(before, after)).hasSize(expands ? 8 : 0);
   }
 
   @Test
@@ -237,6 +260,10 @@ final class SubEntityExpanderTest {
       assertThat(round.get(CounterNames.GAIN)).isPositive();
       assertThat(tasks)
           .containsSequence(
+              "AdmitMentionsStage+DetectCommonValuesStage",
+              "SummarizeMentionsStage",
+              "LookUpKeysStage",
+              "RouteMentionsStage+SendRevisionsStage",
               "InitialClusteringStage",
               "BlockingStage",
               "SelectCandidatesStage",
