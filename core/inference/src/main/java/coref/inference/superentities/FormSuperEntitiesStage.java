@@ -24,7 +24,8 @@ import java.util.List;
  * component. The center of the strongest edge in any neighbourhood stays where it is, so every
  * round makes progress.
  *
- * <p>The mentions of an expansion go where their entity goes, which needs no edge for that.
+ * <p>An entity that is being expanded stays too, so that no center is sent many expansions. It
+ * looks for its edges again in the next round.
  *
  * <p>An entity that is too large to move stays, and marks some of its mentions for the center. The
  * next epoch transfers those, and the rest finds the center again, until it is small enough.
@@ -60,7 +61,7 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage.Mail
       Exchange exchange,
       Counters counters) {
     CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
-    boolean follows = best.center() != entity && best.gain() > 0;
+    boolean follows = best.center() != entity && best.gain() > 0 && expansion.isEmpty();
     boolean leaves = follows;
     edges.removeIf(edge -> edge.center() == entity || (follows && edge.center() == best.center()));
     long[] otherKeys = CandidateEdge.reprobeKeys(edges);
@@ -77,7 +78,7 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage.Mail
       otherKeys = new long[0];
     }
     if (leaves) {
-      new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys, expansion)
+      new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys, List.of())
           .sendAndCount(best.center(), shard, exchange, counters);
     } else {
       stay(entity, otherKeys, expansion, exchange);

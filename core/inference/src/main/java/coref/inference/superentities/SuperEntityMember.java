@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
- * @param expansion its mentions that the owner first samples one by one again
+ * @param expansion if it stays: its mentions that are first sampled one by one again
  */
 public record SuperEntityMember(
     long entity,

@@ -28,6 +28,7 @@ import coref.model.Summary;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -136,18 +137,21 @@ public final class SuperEntityWorker {
   }
 
   /**
-   * The parts that {@link #regroup} would make of the entity, the largest first. The caller records
-   * them, in a super-entity that it rewrites.
+   * The super-entity of a center and its satellites, with the parts that {@link #regroup} would
+   * make of the center in its place, the largest first. It has to be {@linkplain #sample sampled}.
    */
-  public List<UnpackedEntity> expand(StoredEntity entity, List<SummaryRevision> revisions) {
-    List<UnpackedEntity> start =
+  public SuperEntity expandCenter(List<StoredEntity> entities, List<SummaryRevision> revisions) {
+    entities.forEach(this::subtractScore);
+    StoredEntity center = entities.get(0);
+    List<UnpackedEntity> alone =
         SuperEntity.withEachAlone(
-            SummaryRevision.remaining(entity, revisions, model, exchange),
-            SummaryRevision.added(entity, revisions, model, exchange),
+            SummaryRevision.remaining(center, revisions, model, exchange),
+            SummaryRevision.added(center, revisions, model, exchange),
             model);
-    return regrouped(entity.id(), start).stream()
-        .sorted(Comparator.comparingLong(part -> -part.summary().size()))
-        .toList();
+    List<UnpackedEntity> start = new ArrayList<>(regrouped(center.id(), alone));
+    start.sort(Comparator.comparingLong(part -> -part.summary().size()));
+    entities.subList(1, entities.size()).forEach(satellite -> start.add(satellite.unpacked()));
+    return new SuperEntity(center.id(), entities, start, true, ALL_KEYS);
   }
 
   private List<UnpackedEntity> regrouped(long center, List<UnpackedEntity> start) {

@@ -234,7 +234,7 @@ final class SubEntityExpanderTest {
     assertThat(mentionsOfLucasWithHenry()).isZero();
   }
 
-  /** Every collapsed entity is marked, so centers and satellites are among them. */
+  /** Every collapsed entity is marked, also those that have edges. */
   @ParameterizedTest
   @CsvSource({"2", "64"})
   void theFirstRoundOfADayTakesItsExpansionsAlong(int shards) {

@@ -10,7 +10,6 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
-import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityMember;
 import coref.inference.superentities.SuperEntityWorker;
@@ -55,7 +54,7 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
       long center, List<SuperEntityMember> members, SuperEntityWorker worker, Counters counters) {
     members.sort(CENTER_THEN_HIGHEST_GAIN);
     boolean hosted = members.get(0).stays();
-    boolean expands = members.stream().anyMatch(SuperEntityMember::expands);
+    boolean expands = members.get(0).expands();
     if (hosted && members.size() == 1 && members.get(0).otherKeys().length == 0 && !expands) {
       return;
     }
@@ -76,51 +75,39 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
         counters.add(CounterNames.LARGE_WAITING, size);
       }
     }
-    List<UnpackedEntity> start = new ArrayList<>(members.size());
-    int[] firstUnits = new int[members.size() + 1];
-    for (int i = 0; i < members.size(); i++) {
-      StoredEntity entity = entities.get(i);
-      if (expands) {
-        worker.subtractScore(entity);
-      }
-      List<UnpackedEntity> parts =
-          members.get(i).expands()
-              ? worker.expand(entity, members.get(i).expansion())
-              : List.of(entity.unpacked());
-      firstUnits[i + 1] = firstUnits[i];
-      for (UnpackedEntity part : parts) {
-        start.add(part);
-        firstUnits[i + 1] += part.units().size();
-      }
-    }
+    SuperEntity group =
+        expands
+            ? worker.expandCenter(entities, members.get(0).expansion())
+            : SuperEntity.of(center, entities, probes::contains);
+    int units = group.start().stream().mapToInt(part -> part.units().size()).sum();
     worker.sample(
-        new SuperEntity(
-            center,
-            entities,
-            start,
-            expands,
-            expands ? SuperEntityWorker.ALL_KEYS : probes::contains),
+        group,
         context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES
-            ? sampler -> followEdges(sampler, members, firstUnits, hosted)
+            ? sampler -> followEdges(sampler, members, entities, units)
             : Sampler::anneal);
   }
 
+  /** The satellites have the last of the units, since an expansion changes the center's. */
   private static void followEdges(
-      Sampler sampler, List<SuperEntityMember> members, int[] firstUnits, boolean hosted) {
+      Sampler sampler, List<SuperEntityMember> members, List<StoredEntity> entities, int units) {
     if (members.size() == 1) {
       return;
     }
-    for (int i = 0; i < members.size(); i++) {
-      int first = firstUnits[i];
-      int unitCount = firstUnits[i + 1] - first;
-      boolean followed =
-          hosted && i > 0 && sampler.tryEdgeMoves(first, 0, members.get(i).keys()[0]);
+    boolean hosted = members.get(0).stays();
+    int firstSatellite = hosted ? 1 : 0;
+    int first = units;
+    for (StoredEntity satellite : entities.subList(firstSatellite, entities.size())) {
+      first -= satellite.units().size();
+    }
+    for (int i = firstSatellite; i < members.size(); i++) {
+      int unitCount = entities.get(i).units().size();
+      boolean followed = hosted && sampler.tryEdgeMoves(first, 0, members.get(i).keys()[0]);
       // A lone mention that has joined its center has just been scored there.
-      boolean settled =
-          members.get(i).stays() || members.get(i).expands() || (followed && unitCount == 1);
+      boolean settled = followed && unitCount == 1;
       for (int unit = first; unit < first + unitCount && !settled; unit++) {
         sampler.enqueue(unit);
       }
+      first += unitCount;
     }
   }
 }
