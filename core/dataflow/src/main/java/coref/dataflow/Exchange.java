@@ -149,20 +149,44 @@ public final class Exchange {
   }
 
   private void forEachPacked(Channel<?> channel, Receiver<ByteReader> receiver) {
+    for (byte[] packet : packets(channel)) {
+      for (ByteReader in = new ByteReader(packet); in.hasMore(); ) {
+        ThreadPools.checkInterrupted();
+        long key = in.key();
+        int end = in.count() + in.position();
+        receiver.receive(key, in);
+        in.seek(end);
+      }
+    }
+  }
+
+  /** Reads the messages on the channel as they are packed, in the order of their senders. */
+  public List<byte[]> packets(Channel<?> channel) {
+    requireReadable(channel);
+    unread.remove(channel.number);
+    return received.stream()
+        .filter(packet -> packet.channel() == channel.number)
+        .map(Packet::bytes)
+        .toList();
+  }
+
+  /**
+   * Takes {@link #packets} that an earlier stage has put aside as mail of this task, which the
+   * stages fused after this one read before the rest.
+   */
+  public void receiveAgain(Channel<?> channel, List<byte[]> packets) {
+    requireReadable(channel);
+    for (byte[] packet : packets) {
+      budget.reserve(packet.length);
+      unread.add(channel.number);
+    }
+    received.addAll(
+        0, packets.stream().map(it -> new Packet(shard, shard, channel.number, 0, it)).toList());
+  }
+
+  private void requireReadable(Channel<?> channel) {
     if (!running.readable.contains(channel.number)) {
       throw undeclared("reads", channel);
-    }
-    unread.remove(channel.number);
-    for (Packet packet : received) {
-      if (packet.channel() == channel.number) {
-        for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
-          ThreadPools.checkInterrupted();
-          long key = in.key();
-          int end = in.count() + in.position();
-          receiver.receive(key, in);
-          in.seek(end);
-        }
-      }
     }
   }
 

@@ -95,6 +95,9 @@ public record InferenceTables(
   /** Handle to its constraints in the snapshot before, if this epoch changed them. */
   public static final Table PREVIOUS_CONSTRAINTS = new Table(12, "retied", Kind.SCRATCH);
 
+  /** The mail of a day's earlier parts, until its last part has been read. */
+  public static final Table HELD_MAIL = new Table(230, "held mail", Kind.SCRATCH);
+
   /** The epoch's decision events, until they are sent to the shard that stores decisions. */
   public static final Table PENDING_DECISIONS = new Table(13, "rulings", Kind.SCRATCH);
 

@@ -8,6 +8,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.commonvalues.DetectCommonValuesStage;
@@ -53,11 +54,11 @@ public record ReadMentionsStage(
    * Runs the stage, and any {@link PartyNumbering}. Its counters say how many mentions were sent.
    */
   public Counters runOn(Workers workers) {
-    return runOn(workers, MentionInput.LateParts.NONE);
+    return afterReading(workers.run(this), workers);
   }
 
   /** The same, with a further stage for each late part. A stage that quarantines can have none. */
-  public Counters runOn(Workers workers, MentionInput.LateParts late) {
+  public Counters runOn(Pipeline workers, MentionInput.LateParts late) {
     Counters counters = workers.run(this);
     for (int part = 0; late.part(part).isPresent(); part++) {
       counters.add(
@@ -66,6 +67,13 @@ public record ReadMentionsStage(
                   new ReadMentionsStage(late.part(part).orElseThrow(), taskBytes, modelToCheck),
                   part + 1)));
     }
+    if (late.part(0).isPresent()) {
+      workers.add(new ReadLateMentionsStage.ReleaseMailStage());
+    }
+    return afterReading(counters, workers);
+  }
+
+  private Counters afterReading(Counters counters, Workers workers) {
     if (counters.get(DecisionStages.DECISION_EVENTS)
         > Math.max(1, taskBytes / DECISION_EVENT_BYTES)) {
       throw new ShardOverflowException(
