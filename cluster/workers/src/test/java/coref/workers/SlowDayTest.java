@@ -8,6 +8,7 @@ import coref.dataflow.Precomputations;
 import coref.distributor.EpochLoop;
 import coref.inference.stages.attach.EarlySummaries;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.query.index.QueryIndex;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
@@ -78,7 +79,8 @@ class SlowDayTest {
 
       assertThat(snapshot.epoch()).isEqualTo(loaded.epoch() + 1);
       assertThat(snapshot.report().stages().stream().map(StageReport::name))
-          .startsWith("ReadMentionsStage", "ReadLateMentionsStage", "ReadLateMentionsStage");
+          .startsWith("ReadMentionsStage", "ReadLateMentionsStage", "ReadLateMentionsStage")
+          .contains("ReleaseMailStage+NumberPartiesStage");
       assertThat(snapshot.resolution().model().version())
           .as("the day's placeholder amends the model")
           .isNotEqualTo(loaded.resolution().model().version());
@@ -129,9 +131,12 @@ class SlowDayTest {
     }
   }
 
-  /** The last request sends other bodies for ids of the first, and erases one of the second. */
+  /**
+   * The last request sends other bodies for ids of the first, revises one of its one-line filings,
+   * and erases an id of the second.
+   */
   private static List<List<LogEntry>> day() {
-    List<Mention> day = new ArrayList<>(mentions(LOAD, DAY - 101));
+    List<Mention> day = new ArrayList<>(mentions(LOAD, DAY - 108));
     for (int i = 0; i < day.size(); i += 20) {
       Mention it = day.get(i);
       Map<String, String> attrs = new HashMap<>(it.attrs());
@@ -141,8 +146,28 @@ class SlowDayTest {
     Random random = new Random(1);
     IntStream.range(LOAD, LOAD + 100)
         .forEach(i -> day.add(ResidentEpochsTest.mention("m" + i, random)));
+    day.addAll(0, filing("annual", 0, "Ann Okafor", "Bo Lindqvist"));
+    day.addAll(0, filing("interim", 0, "Cy Marchetti", "Di Novak"));
+    day.addAll(filing("annual", 1, "Eli Tanaka", "Bo Lindqvist", "Ann Okafor"));
     day.add(Mention.tombstone("m" + (LOAD + REQUEST)));
     return Lists.partition(day, REQUEST).stream().map(LogEntry::of).toList();
+  }
+
+  private static List<Mention> filing(String id, long revision, String... parties) {
+    Map<String, String> mark = Map.of(PartyId.MARK, Integer.toString(parties.length));
+    return IntStream.range(0, parties.length)
+        .mapToObj(
+            i ->
+                new Mention(
+                    id + "#" + (i + 1),
+                    id,
+                    Mention.Type.PERSON,
+                    parties[i],
+                    Map.of(),
+                    null,
+                    revision,
+                    mark))
+        .toList();
   }
 
   private static List<Mention> mentions(int first, int count) {
