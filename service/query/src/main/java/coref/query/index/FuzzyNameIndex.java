@@ -12,23 +12,21 @@ import coref.model.features.NameWords;
 import coref.model.mentions.Mention;
 import coref.query.index.NameIndexKey.PrefixRange;
 import coref.query.names.LetterPairs;
-import coref.query.names.NameSound;
 import coref.query.names.SearchName;
+import coref.query.names.SoundFilter;
 import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * Every name that a mention has, under each of its {@link NameAnchors}, for finding similar names.
@@ -45,9 +43,6 @@ public final class FuzzyNameIndex {
 
   /** The most rows of a range among which the nearest names are sought. */
   private static final int MAX_COMPARED = 256;
-
-  /** A name with its spaces elsewhere is about as long. */
-  private static final int MAX_EXTRA_LETTERS = 6;
 
   /**
    * The keys of the lists of some names, with their scores.
@@ -89,8 +84,12 @@ public final class FuzzyNameIndex {
         (key, changes) -> {
           Map<String, Long> counts = new TreeMap<>();
           byte[] row = shard.get(IndexTables.FUZZY_NAMES, key);
-          Stream.concat(row == null ? Stream.empty() : decode(row).stream(), changes.stream())
-              .forEach(entry -> counts.merge(entry.rest, entry.orders, Long::sum));
+          if (row != null) {
+            changes.addAll(decode(row));
+          }
+          for (Entry entry : changes) {
+            counts.merge(entry.rest, entry.orders, Long::sum);
+          }
           counts.values().removeIf(orders -> orders <= 0);
           if (counts.isEmpty()) {
             shard.delete(IndexTables.FUZZY_NAMES, key);
@@ -108,7 +107,11 @@ public final class FuzzyNameIndex {
 
   private static List<Entry> decode(byte[] row) {
     List<Entry> entries = new ArrayList<>(1);
-    for (String line : new String(row, UTF_8).split("\n", -1)) {
+    String lines = new String(row, UTF_8);
+    for (int from = 0, to; from <= lines.length(); from = to + 1) {
+      to = lines.indexOf('\n', from);
+      to = to < 0 ? lines.length() : to;
+      String line = lines.substring(from, to);
       int tab = line.indexOf('\t');
       entries.add(
           tab < 0
@@ -128,8 +131,7 @@ public final class FuzzyNameIndex {
             name,
             types,
             new Long2IntOpenHashMap(),
-            new HashMap<>(),
-            name.words().stream().anyMatch(NameSound::beginsWithPrefix));
+            anchor.isSound() ? new SoundFilter(name, anchor.isSoundOfPair()) : null);
     boolean complete = anchor.isSound() ? finder.readSound(most) : finder.readLetters(most);
     return new Similar(finder.scores, complete);
   }
@@ -195,15 +197,14 @@ public final class FuzzyNameIndex {
     return seen[0] < most;
   }
 
-  /** {@code isLike} remembers which of the stored words are like one of the name's. */
+  /** {@code bySound} is null unless the anchor is a sound. */
   private record SimilarNameFinder(
       RowReader rows,
       NameIndexKey indexKey,
       SearchName name,
       Set<Mention.Type> types,
       Long2IntMap scores,
-      Map<String, Boolean> isLike,
-      boolean hasPrefix) {
+      SoundFilter bySound) {
     /** Returns whether it read all that it had to, as the next methods do. */
     boolean readLetters(int most) {
       boolean complete = scan(NameAnchors.rangesLike(indexKey, name), most);
@@ -240,64 +241,28 @@ public final class FuzzyNameIndex {
     }
 
     private boolean scan(PrefixRange range, int most) {
+      Predicate<byte[]> mayAccept = range.rowFilter();
       return FuzzyNameIndex.scan(
           rows,
           indexKey,
           range,
           most,
           (key, row) -> {
-            if (types.contains(TypeBit.in(key)) && range.mayAccept(row)) {
-              decode(row).forEach(entry -> score(key, entry.rest, range));
+            if (types.contains(TypeBit.in(key)) && mayAccept.test(row)) {
+              for (Entry entry : decode(row)) {
+                score(key, entry.rest, range);
+              }
             }
             return true;
           });
-    }
-
-    /** Most names of a sound are strangers, and have the same few words, so this is far cheaper. */
-    private boolean mayMatchBySound(SearchName other) {
-      int like = 0;
-      int words = name.majorWords().size();
-      int left = other.words().size();
-      boolean mayJoin = !indexKey.isSoundOfPair() || hasPrefix;
-      for (String word : other.words()) {
-        if (!mayJoin && like + left-- < 2) {
-          return false;
-        }
-        like += isLike.computeIfAbsent(word, name::hasWordLike) ? 1 : 0;
-      }
-      if (like >= Math.min(2, words) || (!indexKey.isSoundOfPair() && sharesWord(other))) {
-        return true;
-      }
-      // Words may be run together, which under a pair is only that of an Arabic prefix.
-      if (indexKey.isSoundOfPair()) {
-        return like > 0 && hasPrefix;
-      }
-      int extra = Math.abs(lettersOf(other) - lettersOf(name));
-      int theirs = extra > MAX_EXTRA_LETTERS ? words : other.majorWords().size();
-      return theirs != words
-          && (extra == 0 || like > 0 || hasPrefix || Math.min(theirs, words) == 1);
-    }
-
-    /** Also as an abbreviation. */
-    private boolean sharesWord(SearchName other) {
-      return other.words().stream()
-          .anyMatch(word -> !Collections.disjoint(NameWords.synonyms(word), name.words()));
-    }
-
-    private static int lettersOf(SearchName name) {
-      int letters = 0;
-      for (String word : name.words()) {
-        letters += NameWords.MINOR.contains(word) || NameWords.isParticle(word) ? 0 : word.length();
-      }
-      return letters;
     }
 
     private void score(long key, String rest, PrefixRange range) {
       if (range.accepts(rest)) {
         SearchName other = indexKey.name(rest);
         Mention.Type type = TypeBit.in(key);
-        boolean mayMatch = !indexKey.isSound() || mayMatchBySound(other);
-        int score = mayMatch ? name.score(other, type, indexKey.isSound()) : SearchName.NO_MATCH;
+        boolean mayMatch = bySound == null || bySound.mayMatch(other);
+        int score = mayMatch ? name.score(other, type, bySound != null) : SearchName.NO_MATCH;
         if (score != SearchName.NO_MATCH && NameIndexKey.isKeyOf(key, other.key(type))) {
           scores.mergeInt(NamePostingList.keyOf(other, type), score, Math::max);
         }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -56,25 +57,15 @@ public record NameIndexKey(String text, int part, int parts) {
     }
 
     /** A test of a row's bytes that spares decoding most of those that would not be accepted. */
-    boolean mayAccept(byte[] row) {
-      for (String word : like) {
-        if (word.length() == 1) {
-          return true;
+    Predicate<byte[]> rowFilter() {
+      int[] wanted = new int[like.size()];
+      for (int i = 0; i < wanted.length; i++) {
+        if (like.get(i).length() == 1) {
+          return row -> true;
         }
-        int wanted = lettersOf(word);
-        int letters = 0;
-        for (int at = 0; at <= row.length; at++) {
-          int next = at < row.length ? row[at] : ' ';
-          if (next > ' ') {
-            letters |= 1 << next;
-          } else if (next < 0 || Integer.bitCount(letters ^ wanted) <= 2) {
-            return true;
-          } else {
-            letters = 0;
-          }
-        }
+        wanted[i] = lettersOf(like.get(i));
       }
-      return like.isEmpty();
+      return row -> wanted.length == 0 || mayHaveWordLike(row, wanted);
     }
 
     boolean accepts(String rest) {
@@ -94,6 +85,24 @@ public record NameIndexKey(String text, int part, int parts) {
       letters |= 1 << word.charAt(i);
     }
     return letters;
+  }
+
+  private static boolean mayHaveWordLike(byte[] row, int[] wanted) {
+    int letters = 0;
+    for (int at = 0; at <= row.length; at++) {
+      int next = at < row.length ? row[at] : ' ';
+      if (next > ' ') {
+        letters |= 1 << next;
+        continue;
+      }
+      for (int word : wanted) {
+        if (next < 0 || Integer.bitCount(letters ^ word) <= 2) {
+          return true;
+        }
+      }
+      letters = 0;
+    }
+    return false;
   }
 
   /** Whether the word, or one a typo away, is among words with spaces between them. */

@@ -92,9 +92,12 @@ public record NameSound(String consonants, String syllables) {
   }
 
   private static void addIfNew(String consonants, String syllables, Set<NameSound> sounds) {
-    if (sounds.stream().noneMatch(known -> known.consonants.equals(consonants))) {
-      sounds.add(new NameSound(consonants, syllables));
+    for (NameSound known : sounds) {
+      if (known.consonants.equals(consonants)) {
+        return;
+      }
     }
+    sounds.add(new NameSound(consonants, syllables));
   }
 
   /**

@@ -49,6 +49,8 @@ public final class SearchName {
   // Each is worked out when it is first needed.
   private List<String> majorWords;
   private List<String> sorted;
+  private List<String> tellingWords;
+  private List<String> initials;
   private int[] steadyHashes;
   private long hash;
 
@@ -133,11 +135,14 @@ public final class SearchName {
 
   /** The major words in the order of the spelling, without particles unless it has few others. */
   public List<String> tellingWords() {
-    List<String> major = new ArrayList<>(words);
-    major.retainAll(majorWords());
-    List<String> telling = new ArrayList<>(major);
-    telling.removeIf(NameWords::isParticle);
-    return telling.size() < 2 ? major : telling;
+    if (tellingWords == null) {
+      List<String> major = new ArrayList<>(words);
+      major.retainAll(majorWords());
+      List<String> telling = new ArrayList<>(major);
+      telling.removeIf(NameWords::isParticle);
+      tellingWords = telling.size() < 2 ? major : telling;
+    }
+    return tellingWords;
   }
 
   /** The first of the major words in the spelling, or the last. */
@@ -157,7 +162,16 @@ public final class SearchName {
 
   /** Its first few distinct initials in the spelling. */
   public List<String> initials() {
-    return words.stream().filter(it -> it.length() == 1).distinct().limit(MAX_INITIALS).toList();
+    if (initials == null) {
+      List<String> found = new ArrayList<>(0);
+      for (String word : words) {
+        if (word.length() == 1 && found.size() < MAX_INITIALS && !found.contains(word)) {
+          found.add(word);
+        }
+      }
+      initials = found;
+    }
+    return initials;
   }
 
   private static boolean isMinor(String word) {

@@ -8,7 +8,6 @@ import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
-import coref.store.segment.SegmentReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -77,8 +76,6 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
   @Override
   public RowCursor cursor(int table, long first, long last) {
     return new RowCursor() {
-      private final Function<SegmentReader, Boolean> step = this::step;
-
       /** Null before the first step, and after one that failed. */
       private RowCursor rows;
 
@@ -86,11 +83,24 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
 
       @Override
       public boolean next() {
-        return key < last && copy.read(step);
+        if (key >= last) {
+          return false;
+        }
+        if (rows == null) {
+          return stepAfresh();
+        }
+        try {
+          return step(rows);
+        } catch (CorruptSegmentException e) {
+          return stepAfresh();
+        }
       }
 
-      private boolean step(SegmentReader reader) {
-        RowCursor stepping = rows == null ? reader.cursor(table, key + 1, last) : rows;
+      private boolean stepAfresh() {
+        return copy.read(reader -> step(reader.cursor(table, key + 1, last)));
+      }
+
+      private boolean step(RowCursor stepping) {
         rows = null;
         boolean more = stepping.next();
         rows = stepping;
@@ -105,27 +115,31 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
 
       @Override
       public byte[] row() {
-        return current(RowCursor::row);
+        try {
+          return rows.row();
+        } catch (CorruptSegmentException e) {
+          return readAgain(RowCursor::row);
+        }
       }
 
       @Override
       public boolean isPatch() {
-        return current(RowCursor::isPatch);
+        try {
+          return rows.isPatch();
+        } catch (CorruptSegmentException e) {
+          return readAgain(RowCursor::isPatch);
+        }
       }
 
-      /** A large row is read only now. */
-      private <T> T current(Function<RowCursor, T> part) {
-        try {
-          return part.apply(rows);
-        } catch (CorruptSegmentException e) {
-          return copy.read(
-              reader -> {
-                RowCursor again = reader.cursor(table, key, last);
-                again.next();
-                rows = again;
-                return part.apply(again);
-              });
-        }
+      /** A large row is read only when it is asked for. */
+      private <T> T readAgain(Function<RowCursor, T> part) {
+        return copy.read(
+            reader -> {
+              RowCursor again = reader.cursor(table, key, last);
+              again.next();
+              rows = again;
+              return part.apply(again);
+            });
       }
     };
   }
