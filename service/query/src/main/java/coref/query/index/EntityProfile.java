@@ -12,6 +12,7 @@ import coref.query.names.NameSpellings;
 import coref.query.names.TypeBit;
 import coref.query.postings.TermFilter;
 import coref.query.sources.EntitySources;
+import coref.query.terms.TermCounts;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

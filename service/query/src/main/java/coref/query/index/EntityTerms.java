@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.query.terms.TermCounts;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**

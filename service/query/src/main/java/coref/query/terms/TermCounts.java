@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.terms;
 
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
@@ -7,8 +7,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.IndexTables;
-import coref.query.terms.TermCodec;
-import coref.query.terms.Terms;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,8 +23,8 @@ import java.util.Arrays;
  * came, so that a changed row is a short patch. Each further term has a row of its own, so no row
  * grows with the entity.
  */
-final class TermCounts {
-  static final int MAX_INLINE = 192;
+public final class TermCounts {
+  public static final int MAX_INLINE = 192;
 
   /** Room for the new entries of a mention. */
   private static final int SPARE = 16;
@@ -46,13 +44,13 @@ final class TermCounts {
   /** The present counts of the overflow rows that were changed, by their keys. Mostly null. */
   private Long2LongMap changed;
 
-  TermCounts(RowReader rows, long entity) {
+  public TermCounts(RowReader rows, long entity) {
     this.rows = rows;
     this.entity = entity;
   }
 
   /** Reads to the end of the row. */
-  void readFrom(ByteReader in, boolean overflowed) {
+  public void readFrom(ByteReader in, boolean overflowed) {
     this.overflowed = overflowed;
     resize((in.length() - in.position()) / USUAL_ENTRY_BYTES + SPARE);
     TermCodec codec = new TermCodec();
@@ -61,12 +59,12 @@ final class TermCounts {
     }
   }
 
-  boolean hasOverflowed() {
+  public boolean hasOverflowed() {
     return overflowed;
   }
 
   /** All the terms, unless it has overflowed. */
-  LongList inline() {
+  public LongList inline() {
     LongSet held = new LongLinkedOpenHashSet(2 * size);
     for (int i = 0; i < size; i++) {
       if (counts[i] > 0) {
@@ -76,7 +74,7 @@ final class TermCounts {
     return new LongArrayList(held);
   }
 
-  long count(long term) {
+  public long count(long term) {
     return inlineCount(term) + (overflowed ? overflowCount(keyOf(term)) : 0);
   }
 
@@ -93,7 +91,7 @@ final class TermCounts {
   }
 
   /** Adds those of the entry's terms that no mention has yet. */
-  void collectMissing(long entry, LongList missing) {
+  public void collectMissing(long entry, LongList missing) {
     Terms.forEachTerm(
         entry,
         term -> {
@@ -104,7 +102,7 @@ final class TermCounts {
   }
 
   /** An entry may be counted in both places, if the profile has had room again. */
-  void add(long entry, int amount) {
+  public void add(long entry, int amount) {
     int at = indexOf(entry);
     if (at >= 0) {
       int sum = Math.addExact(counts[at], amount);
@@ -135,7 +133,7 @@ final class TermCounts {
   }
 
   /** Closes the gaps of the entries that no mention has any more. */
-  void compact() {
+  public void compact() {
     int kept = 0;
     for (int i = 0; i < size; i++) {
       entries[kept] = entries[i];
@@ -146,11 +144,11 @@ final class TermCounts {
   }
 
   /** The inline entries, of which {@link #size} count. They must not be changed. */
-  long[] entries() {
+  public long[] entries() {
     return entries;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -158,7 +156,7 @@ final class TermCounts {
    * Ends the profile's row with the inline entries, and writes the overflow rows that changed. It
    * has to be {@linkplain #compact compacted}.
    */
-  void save(Shard shard, ByteWriter profile) {
+  public void save(Shard shard, ByteWriter profile) {
     TermCodec codec = new TermCodec();
     for (int i = 0; i < size; i++) {
       codec.write(entries[i], counts[i] > 1, profile);
