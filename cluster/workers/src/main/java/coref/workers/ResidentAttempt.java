@@ -376,7 +376,11 @@ final class ResidentAttempt implements EpochWorkers {
     for (int row = 0; row < view.rows(); row++) {
       all.expect(registry.callLeader(view, row, RpcMethod.ROW_VIEW, byRow[row].toBytes()));
     }
+    long began = scheduler.nanoTime();
     Outcome outcome = await(all.close());
+    if (scheduler.since(began).toSeconds() > 0) {
+      LOG.info("View {} took {} ms", version, scheduler.since(began).toMillis());
+    }
     if (!outcome.failed()) {
       runners.moved.clear();
       mailedStage = 0;

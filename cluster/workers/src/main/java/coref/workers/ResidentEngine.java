@@ -1,7 +1,6 @@
 package coref.workers;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import coref.config.NodeAddress;
 import coref.config.Release;
@@ -48,9 +47,6 @@ import java.util.stream.Stream;
 public final class ResidentEngine implements EpochWorkers.Factory {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** So many handshakes at once take far less than a call's timeout, even on one cold core. */
-  private static final int CONNECT_BATCH = 64;
-
   /** Waiting so long for a worker that is starting is cheaper than fetching its shards. */
   private static final Duration HOLDER_WAIT = Duration.ofSeconds(15);
 
@@ -80,6 +76,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   private final Set<PeerAddress> overdue = new HashSet<>();
 
   private final Predecessor predecessor;
+  private final FirstHeartbeats firstHeartbeats;
 
   /** Empty unless the next attempt is to be kept for a successor. */
   private byte[] input = new byte[0];
@@ -95,6 +92,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   public ResidentEngine(
       WorkerConnections connections, long term, Supplier<ClusterMembers> members) {
     this(registry(connections, term, members), ExchangeSettings.STANDARD);
+    var unused = firstHeartbeats.ask(registry.live()); // They answer while the term begins.
   }
 
   ResidentEngine(WorkerRegistry registry, ExchangeSettings settings) {
@@ -102,6 +100,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     this.scheduler = registry.scheduler;
     this.settings = settings;
     predecessor = new Predecessor(registry);
+    firstHeartbeats = new FirstHeartbeats(registry);
   }
 
   private static WorkerRegistry registry(
@@ -176,10 +175,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   private void probeUnknown(Map<PeerAddress, String> live) {
-    List<PeerAddress> unknown =
-        live.keySet().stream().filter(node -> !registry.wasProbed(node)).toList();
-    Lists.partition(unknown, CONNECT_BATCH)
-        .forEach(batch -> scheduler.await(registry.probeAll(batch)));
+    scheduler.await(firstHeartbeats.ask(live));
   }
 
   /** Returns the workers that take part, by their nodes' names. */

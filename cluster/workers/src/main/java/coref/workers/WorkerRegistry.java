@@ -201,6 +201,11 @@ final class WorkerRegistry {
     return entry(node).probed;
   }
 
+  /** Its first answer is no longer waited for. */
+  synchronized void markProbed(PeerAddress node) {
+    entry(node).probed = true;
+  }
+
   /** The version of some worker that is left out for it. */
   synchronized Optional<String> otherVersion() {
     return workers.values().stream()

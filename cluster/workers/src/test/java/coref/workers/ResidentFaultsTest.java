@@ -245,6 +245,27 @@ class ResidentFaultsTest {
   }
 
   @Test
+  void silentNodesCostASuccessorOneShortWaitHoweverManyNodesThereAre() {
+    start(200);
+    engine.keepForSuccessor(new EpochInput(0, List.of(Cut.EMPTY), 0, 0, 0));
+    underWay();
+    cluster.distributor.kill();
+    for (int silent : new int[] {10, 80, 150, 199}) {
+      cluster.isolate(node(silent), true);
+    }
+    Duration elected = cluster.network.now();
+    engine = cluster.elect();
+    engine.smallestBudget();
+    engine.keepForSuccessor(engine.unfinished().orElseThrow());
+    int tasks = cluster.tasksRun();
+    EpochWorkers attempt = underWay();
+
+    assertThat(cluster.network.now().minus(elected)).isLessThan(Duration.ofMillis(2700));
+    assertThat(cluster.tasksRun() - tasks).isEqualTo(4 * 2);
+    assertThat(nodesIn(attempt)).isEqualTo(196);
+  }
+
+  @Test
   void aNodeThatCanReachNoPeerButTheFirstLeavesAtItsSecondAccusation() {
     start(10);
     EpochWorkers attempt = underWay();

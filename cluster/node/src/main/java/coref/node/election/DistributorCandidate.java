@@ -1,5 +1,6 @@
 package coref.node.election;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.config.NodeConfig;
 import coref.coordination.placement.SegmentLoadClient;
@@ -55,12 +56,15 @@ public final class DistributorCandidate {
           SilentLeaderCheck.start(node, election)::withoutSilentNode;
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
-      standby.warmUpInBackground();
+      standby.keepWarm(() -> election.leaderToSucceed().isPresent());
       new ClockComparison(standby.servers(), standby.members()::get).start();
       LOG.info("Ready to lead");
       String leaderZnode = election.awaitLeadership();
       LOG.info("Elected as {}", leaderZnode);
-      new DistributorTerm(node, curator, leaderZnode, standby, workers).run(() -> exit(curator));
+      Stopwatch sinceElection = Stopwatch.createStarted();
+      DistributorTerm term = new DistributorTerm(node, curator, leaderZnode, standby, workers);
+      LOG.info("Began the term in {} ms", sinceElection.elapsed().toMillis());
+      term.run(() -> exit(curator));
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

@@ -1,8 +1,11 @@
 package coref.node.election;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.common.Periodic;
+import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
@@ -12,11 +15,15 @@ import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +34,10 @@ import org.slf4j.LoggerFactory;
  * <p>The session has to outlast a full collection of the distributor's heap, and an election of
  * ZooKeeper's leader. Neither keeps that node's supervisor and voter from answering a ping. A false
  * alarm costs the epoch under way and no more, since the deposed leader's writes are fenced.
+ *
+ * <p>In a large cluster those two may be too busy to answer for some rounds more. But a busy node
+ * still accepts connections, since its kernel does that. So one that accepts none is deposed as
+ * soon as in a small cluster.
  */
 final class SilentLeaderCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SilentLeaderCheck.class);
@@ -35,6 +46,8 @@ final class SilentLeaderCheck {
 
   /** A ping without an answer takes this long. So does one that is refused, as a cut may do. */
   private static final Duration ROUND = Duration.ofSeconds(1);
+
+  private static final int MIN_SILENT_ROUNDS = 3;
 
   /** Whether a port answers. It completes within about a round, and never fails. */
   interface Pings {
@@ -47,13 +60,24 @@ final class SilentLeaderCheck {
   private final Duration session;
   private final LongSupplier nanoTime;
   private final Pings pings;
+  private final Pings connections;
   private final int maxSilentRounds;
   private String suspect = "";
   private int silentRounds;
+  private int closedRounds;
   private volatile Verdict verdict;
 
+  /**
+   * @param connections only open one
+   */
   SilentLeaderCheck(
-      NodeAddress self, Pings pings, int maxSilentRounds, Duration session, LongSupplier nanoTime) {
+      NodeAddress self,
+      Pings pings,
+      Pings connections,
+      int maxSilentRounds,
+      Duration session,
+      LongSupplier nanoTime) {
+    this.connections = connections;
     this.session = session;
     this.nanoTime = nanoTime;
     this.self = self;
@@ -70,11 +94,13 @@ final class SilentLeaderCheck {
                 .thenApply(answer -> true)
                 .exceptionallyCompose(failure -> new CompletableFuture<>())
                 .completeOnTimeout(false, ROUND.toMillis(), MILLISECONDS);
+    Executor probes = Executors.newCachedThreadPool(ThreadPools.daemons("leader-probe"));
     SilentLeaderCheck check =
         new SilentLeaderCheck(
             node.address(),
             pings,
-            2 + node.timeoutFactor(),
+            (peer, port) -> supplyAsync(() -> accepts(peer, port), probes),
+            MIN_SILENT_ROUNDS + node.timeoutFactor() - 1,
             Duration.ofMillis(ZooKeeperClients.sessionMillis(node)),
             System::nanoTime);
     Periodic.start(
@@ -82,6 +108,15 @@ final class SilentLeaderCheck {
         PAUSE,
         () -> election.leaderToSucceed().ifPresent(leader -> check.watch(node, election, leader)));
     return check;
+  }
+
+  private static boolean accepts(NodeAddress node, NodePort port) {
+    try (Socket socket = new Socket()) {
+      socket.connect(node.socket(port), (int) ROUND.toMillis());
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private void watch(NodeConfig node, DistributorElection election, ChildData leader) {
@@ -105,6 +140,11 @@ final class SilentLeaderCheck {
    * off blames nobody else.
    */
   boolean staysSilent(String leaderZnode, NodeAddress leader, List<NodeAddress> voters) {
+    int before = leaderZnode.equals(suspect) ? silentRounds : 0;
+    List<CompletableFuture<Boolean>> accepted =
+        Stream.of(NodePort.SUPERVISOR, NodePort.VOTER_PEERS)
+            .map(port -> before > 0 ? connections.ping(leader, port) : completedFuture(true))
+            .toList();
     CompletableFuture<Boolean> own = pings.ping(self, NodePort.SUPERVISOR);
     List<CompletableFuture<Boolean>> answers =
         List.of(pings.ping(leader, NodePort.SUPERVISOR), pings.ping(leader, NodePort.VOTER_STATUS));
@@ -117,10 +157,12 @@ final class SilentLeaderCheck {
         own.join()
             && answers.stream().noneMatch(CompletableFuture::join)
             && 2 * witnesses.stream().filter(CompletableFuture::join).count() > voters.size();
-    int before = leaderZnode.equals(suspect) ? silentRounds : 0;
     suspect = leaderZnode;
     silentRounds = silent ? before + 1 : 0;
-    if (silentRounds < maxSilentRounds) {
+    boolean closed = silent && accepted.stream().noneMatch(CompletableFuture::join);
+    closedRounds = closed ? closedRounds + 1 : 0;
+    // The first silent round opens no connection.
+    if (silentRounds < maxSilentRounds && 1 + closedRounds < MIN_SILENT_ROUNDS) {
       return false;
     }
     verdict = new Verdict(leader, nanoTime.getAsLong());

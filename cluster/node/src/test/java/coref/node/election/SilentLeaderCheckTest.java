@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class SilentLeaderCheckTest {
@@ -87,11 +88,33 @@ final class SilentLeaderCheckTest {
     assertThat(check.withoutSilentNode(members)).isEqualTo(members);
   }
 
+  @Test
+  void inALargeClusterOnlyANodeThatStillAcceptsConnectionsGetsFurtherRounds() {
+    assertThat(roundsUntilDeposed(Set.of())).isEqualTo(ROUNDS);
+    assertThat(roundsUntilDeposed(Set.of(NodePort.SUPERVISOR))).isEqualTo(6);
+    assertThat(roundsUntilDeposed(Set.of(NodePort.VOTER_PEERS))).isEqualTo(6);
+  }
+
+  private int roundsUntilDeposed(Set<NodePort> accepting) {
+    SilentLeaderCheck check = newCheck(6, accepting);
+    fault = Fault.NODE_IS_SILENT;
+    int rounds = 1;
+    while (!check.staysSilent("term", LEADER, VOTERS)) {
+      rounds++;
+    }
+    return rounds;
+  }
+
   private SilentLeaderCheck newCheck() {
+    return newCheck(ROUNDS, Set.of());
+  }
+
+  private SilentLeaderCheck newCheck(int rounds, Set<NodePort> accepting) {
     return new SilentLeaderCheck(
         SELF,
         (node, port) -> completedFuture(fault.answers(node, port)),
-        ROUNDS,
+        (node, port) -> completedFuture(accepting.contains(port)),
+        rounds,
         SESSION,
         () -> nanos);
   }

@@ -48,18 +48,20 @@ final class GridConnections {
   /**
    * Completes once each new neighbour has answered or has been given up. It never fails. Those that
    * are new in the middle of an attempt are not waited for, since a whole rack may be silent then.
+   *
+   * @param continues whether the view takes over an earlier distributor's attempt
    */
-  CompletableFuture<Void> connect(Peers peers) {
+  CompletableFuture<Void> connect(Peers peers, boolean continues) {
     View view = peers.view();
     neighbours =
         view.relaysAll()
             ? view.neighbours(peers.self()).mapToObj(view.nodes::get).toList()
             : List.of();
     firstContacts.keySet().retainAll(neighbours);
-    if (attempt == null || attempt != view.id.attempt()) {
-      attempt = view.id.attempt();
+    if (!continues && (attempt == null || attempt != view.id.attempt())) {
       contactNewNeighbours();
     }
+    attempt = view.id.attempt();
     return CompletableFuture.allOf(firstContacts.values().toArray(CompletableFuture<?>[]::new));
   }
 

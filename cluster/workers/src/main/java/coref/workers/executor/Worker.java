@@ -201,7 +201,8 @@ public final class Worker implements RpcServer.RpcHandler {
       return deposed();
     }
     Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
-    CompletableFuture<Void> connected = connections.connect(peers);
+    boolean continues = newest().filter(held -> state.continues(held.state())).isPresent();
+    CompletableFuture<Void> connected = connections.connect(peers, continues);
     return method == RpcMethod.VIEW
         ? adopt(peers, state, in)
             .thenCombine(
