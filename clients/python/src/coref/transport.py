@@ -6,6 +6,7 @@ import random
 import re
 import ssl
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
@@ -64,10 +65,11 @@ class Transport:
         target = f"{path}?{urlencode(given)}" if given else path
         failures, deadline, turn = 0, 0.0, self._turn  # Its own turn, since other threads move the common one.
         untrusted: set[str] = set()
+        key = str(uuid.uuid4())
         while True:
             url = self._urls[turn % len(self._urls)]
             try:
-                answer = self._attempt(url, method, target, body)
+                answer = self._attempt(url, method, target, body, key)
             except ssl.SSLCertVerificationError as refusal:
                 trouble = f"{url} has a certificate that is not trusted; pass `tls`."
                 untrusted.add(url)
@@ -92,7 +94,7 @@ class Transport:
                     raise Unavailable(trouble)
                 time.sleep(0.025 * 2 ** min(failures, 5) * random.uniform(1, 1.25))
 
-    def _attempt(self, url: str, method: str, target: str, body: bytes | None) -> Answer:
+    def _attempt(self, url: str, method: str, target: str, body: bytes | None, key: str) -> Answer:
         """Reads the whole body, so that a stream that breaks is an error, and never a short answer."""
         parts = urlsplit(url)
         connection = (
@@ -100,7 +102,7 @@ class Transport:
             if parts.scheme == "https"
             else http.client.HTTPConnection(parts.netloc, timeout=_SILENCE_SECONDS)
         )
-        headers = {"Authorization": f"Bearer {self._token}", _BLANK_LINES: "true"}
+        headers = {"Authorization": f"Bearer {self._token}", _BLANK_LINES: "true", "Idempotency-Key": key}
         if body is not None:
             headers["Content-Type"] = "application/x-ndjson" if target.startswith(_OF_LINES) else "application/json"
             headers["Content-Length"] = str(len(body))

@@ -96,9 +96,10 @@ export async function rule(method, resource, { body, query }) {
 /** Every request of the API is safe to repeat, so a short outage goes unnoticed. */
 export async function call(method, resource, options) {
   let unknown = false;
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   for (let attempt = 1; ; attempt++) {
     try {
-      return await send(method, resource, options);
+      return await send(method, resource, key, options);
     } catch (problem) {
       // Whether this try or an earlier one may have been carried out.
       problem.unknown = unknown ||= problem.status === 0 || problem.status >= 500;
@@ -108,7 +109,7 @@ export async function call(method, resource, options) {
   }
 }
 
-async function send(method, resource, { query = {}, body, token = user()?.token }) {
+async function send(method, resource, key, { query = {}, body, token = user()?.token }) {
   const given = Object.entries(query).filter(([, value]) => value !== null && value !== undefined);
   let response, answer;
   try {
@@ -117,6 +118,7 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
       headers: {
         ...(token && { Authorization: `Bearer ${token}` }),
         "Content-Type": "application/json",
+        "Idempotency-Key": key,
         // Behind a proxy, this shows that no other site has forged the request.
         "X-Requested-With": "XMLHttpRequest",
       },

@@ -5,6 +5,9 @@ public final class ApiConstants {
   /** Names the epoch of the snapshot that an answer comes from. */
   public static final String EPOCH_HEADER = "Coref-Epoch";
 
+  /** Any text that all tries of one request share, and that no other request has. */
+  public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
   /**
    * Lets a stream send a blank line for each stretch that has no line to send, so that its reader
    * can tell a sparse stream from a silent gateway. Such a stream's answer has the header too.

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -106,6 +107,10 @@ final class RetryingSender {
   HttpResponse<byte[]> send(String path, HttpRequest.Builder request, ResponseReceiver receiver)
       throws IOException, InterruptedException {
     request.header("Authorization", "Bearer " + token);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    request.setHeader(
+        ApiConstants.IDEMPOTENCY_KEY_HEADER,
+        new UUID(random.nextLong(), random.nextLong()).toString());
     long firstSentAt = System.nanoTime();
     long failingSince = 0;
     int refusals = 0;
@@ -144,7 +149,7 @@ final class RetryingSender {
       } finally {
         gateways.done(gateway);
       }
-      Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 4 + 1));
+      Thread.sleep(pause + random.nextLong(pause / 4 + 1));
     }
   }
 

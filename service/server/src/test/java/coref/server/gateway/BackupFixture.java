@@ -21,6 +21,7 @@ import coref.store.local.LocalStorage;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +50,10 @@ final class BackupFixture implements AutoCloseable {
 
   String secret() {
     return "secret of " + folder.getFileName();
+  }
+
+  URI url() {
+    return service.url();
   }
 
   CorefClient clientWith(String token) {

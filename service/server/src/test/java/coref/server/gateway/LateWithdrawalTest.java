@@ -4,7 +4,11 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.client.ApiConstants;
+import coref.server.gateway.http.TokenRole;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +80,22 @@ final class LateWithdrawalTest {
           .containsExactlyInAnyOrder("s:before", "s:retried", "s:overtaken");
       assertThat(gateway.client().lines("/v1/snapshots/latest/ids?source=s")).hasSize(6);
       assertThatThrownBy(() -> draw(gateway, earlier)).hasMessageContaining("A later command");
+    }
+  }
+
+  @Test
+  void aRetriedDrawKeepsItsPlace() throws Exception {
+    try (GatewayFixture gateway = GatewayFixture.withEpochsHeld(folder)) {
+      List<Long> drawn = new ArrayList<>();
+      for (String key : List.of("first", "second", "first", "third", "second")) {
+        var request =
+            gateway
+                .request("/v1/loads", GatewayFixture.TOKENS.of(TokenRole.WRITE))
+                .header(ApiConstants.IDEMPOTENCY_KEY_HEADER, key)
+                .POST(BodyPublishers.noBody());
+        drawn.add(GatewayFixture.send(request).json().path("load").asLong());
+      }
+      assertThat(drawn).containsExactly(1L, 2L, 1L, 4L, 2L);
     }
   }
 

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.ApiConstants;
 import coref.client.CorefClient;
 import coref.client.watchlists.WatchlistClient;
 import coref.inference.schema.EntityIds;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.TokenRole;
+import coref.store.watchlists.OwnedWatchlists;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +40,7 @@ class WatchlistsTest {
   private BackupFixture service;
   private CorefClient ana;
   private WatchlistClient hers;
+  private String token;
 
   @BeforeEach
   void start() throws Exception {
@@ -113,6 +119,39 @@ class WatchlistsTest {
     assertThatThrownBy(() -> ana.put(LIST + "?version=0", Map.of("entities", ids(1, 3))))
         .hasMessageContaining("409");
     assertThat(hers.list()).isEmpty();
+  }
+
+  @Test
+  void aRetryUndoesNothingHoweverManyChangesCameBetween() throws Exception {
+    assertThat(retried("PUT", "set", 0).status()).isEqualTo(200);
+    hers.add("case-17", ids(5, 1));
+    assertThat(retried("PUT", "set", 0).status()).isEqualTo(200);
+    assertThat(hers.entities("case-17")).isEqualTo(ids(5, 1));
+    assertThat(retried("PUT", "other", 0).json().path("version").asLong()).isEqualTo(2);
+
+    assertThat(retried("DELETE", "delete", 2).status()).isEqualTo(200);
+    assertThat(retried("PUT", "set", 0).status()).isEqualTo(200);
+    assertThat(hers.list()).isEmpty();
+    for (int changes = 1; changes <= OwnedWatchlists.MAX_KEYS + 1; changes++) {
+      hers.add("case-17", ids(changes, 1));
+      var answer = retried("DELETE", "delete", 2);
+      assertThat(answer.status()).isEqualTo(changes < OwnedWatchlists.MAX_KEYS ? 200 : 409);
+      assertThat(answer.json().has("version")).isEqualTo(answer.status() == 200);
+      assertThat(hers.entities("case-17")).hasSize(changes);
+    }
+  }
+
+  private GatewayFixture.TestResponse retried(String method, String key, long version)
+      throws Exception {
+    if (token == null) {
+      token = service.createToken("ana").path("token").asText();
+    }
+    return GatewayFixture.send(
+        HttpRequest.newBuilder(URI.create(service.url() + LIST + "?version=" + version))
+            .header("Authorization", "Bearer " + token)
+            .header(ApiConstants.IDEMPOTENCY_KEY_HEADER, key)
+            .method(
+                method, BodyPublishers.ofString(method.equals("PUT") ? "{\"entities\":[]}" : "")));
   }
 
   @Test

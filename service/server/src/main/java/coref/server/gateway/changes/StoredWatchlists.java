@@ -72,7 +72,7 @@ public final class StoredWatchlists implements AutoCloseable {
 
   /**
    * Stores the next version even if the list stays the same, since the request may be meant to take
-   * back one that has not arrived yet.
+   * back one that has not arrived yet. But a retry of a change that was made changes nothing.
    *
    * @param edit is given null, and returns null, for no list
    */
@@ -83,16 +83,29 @@ public final class StoredWatchlists implements AutoCloseable {
       throw new BadInputException(
           "\"version\" is \"%s\"; expected that of an earlier answer".formatted(version));
     }
+    long key = request.idempotencyKey();
     UnaryOperator<OwnedWatchlists> change =
         owned -> {
           request.standing().stillWanted().orTimeout(READ_TIMEOUT_SECONDS, SECONDS).join();
+          if (owned.keys().contains(key)) {
+            return owned; // It is stored again, since the first try may not have been confirmed.
+          }
+          if (key != 0
+              && version != null
+              && owned.version() - Long.parseLong(version) > OwnedWatchlists.MAX_KEYS) {
+            // Without a version, so that no client makes the change a second time.
+            throw new ProblemException(
+                409,
+                "Your watchlists were changed too often since the request began to tell whether an earlier try of it is among the changes. Look at the list.");
+          }
           if (version != null && Long.parseLong(version) != owned.version()) {
             throw new ProblemException(
                     409,
                     "Your watchlists were changed after the request had begun. Ask anew with this version if you still want to. Nothing was changed.")
                 .member("version", owned.version());
           }
-          return withinLimits(owned, owned.with(name, edit.apply(owned.lists().get(name))));
+          return withinLimits(
+              owned, owned.with(name, edit.apply(owned.lists().get(name))).madeBy(key));
         };
     return write(() -> store(request, change));
   }

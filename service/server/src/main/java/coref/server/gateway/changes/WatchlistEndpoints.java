@@ -19,6 +19,7 @@ import coref.server.gateway.http.Route;
 import coref.server.gateway.http.TokenRole;
 import coref.store.watchlists.OwnedWatchlists;
 import coref.store.watchlists.OwnedWatchlists.StoredList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public record WatchlistEndpoints(
     RequestBodyReceiver uploads) {
   /** Room for the most ids, each on an indented line of its own. */
   private static final int MAX_BODY_BYTES = 4 << 20;
+
+  /** What the retry of a change is told of a list that has been deleted since. */
+  private static final StoredList DELETED = new StoredList(LongList.of(), 0, /* restored= */ false);
 
   private static final Set<String> SHARED_TOKENS =
       Set.of(TokenRole.READ.label(), TokenRole.WRITE.label());
@@ -130,7 +134,7 @@ public record WatchlistEndpoints(
                 ApiResponse.object(
                     json -> {
                       json.writeNumberField("version", owned.version());
-                      writeSummary(name, owned.lists().get(name), json);
+                      writeSummary(name, owned.lists().getOrDefault(name, DELETED), json);
                     }));
   }
 

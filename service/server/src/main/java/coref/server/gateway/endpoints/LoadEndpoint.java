@@ -19,6 +19,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Right;
+import coref.server.gateway.ingest.DrawnNumbers;
 import coref.server.gateway.ingest.IdOverlap;
 import coref.server.gateway.ingest.ReplacementFence;
 import coref.server.gateway.ingest.ReplacementFence.Claim;
@@ -58,6 +59,7 @@ final class LoadEndpoint implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final AuditTrail audit;
+  private final DrawnNumbers numbers;
   private final Callable<Void> requireNoRestore;
   private final BoundedThreadPool samples = new BoundedThreadPool("samples", 2);
   private final BoundedThreadPool tickets = new BoundedThreadPool("load-tickets", 2);
@@ -73,6 +75,7 @@ final class LoadEndpoint implements AutoCloseable {
       Callable<Void> requireNoRestore) {
     this.requireNoRestore = requireNoRestore;
     this.audit = audit;
+    this.numbers = new DrawnNumbers(deployment);
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
@@ -86,21 +89,26 @@ final class LoadEndpoint implements AutoCloseable {
         .thenCompose(
             body ->
                 claim != null
-                    ? markLog(claim)
+                    ? markLog(claim, request)
                     : epochs.readLatest(snapshot -> begin(request, body, source, snapshot)));
   }
 
   /** Draws the ticket before which a replacement lists its source. */
-  private CompletableFuture<ApiResponse> markLog(Claim claim) {
+  private CompletableFuture<ApiResponse> markLog(Claim claim, ApiRequest request) {
+    long key = request.idempotencyKey();
     ReplacementFence fence = new ReplacementFence(deployment);
     Callable<ApiResponse> marking =
-        () -> reply(fence.markLog(claim, () -> draw().join()), new IdOverlap(List.of()));
+        () ->
+            reply(
+                numbers.firstOf(key, fence.markLog(claim, () -> draw().join())),
+                new IdOverlap(List.of()));
     return requireGiven(claim.ticket())
         .thenCompose(given -> epochs.failIfPartitioned(samples.call(marking)));
   }
 
   private CompletableFuture<ApiResponse> begin(
       ApiRequest request, byte[] sample, RequestSource source, Manifest snapshot) {
+    long key = request.idempotencyKey();
     return samples
         .call(
             () -> {
@@ -112,7 +120,7 @@ final class LoadEndpoint implements AutoCloseable {
             overlap ->
                 overlap.namesOthers()
                     ? completedFuture(new ProblemException(409, overlap.describe()).toReply())
-                    : draw().thenApply(load -> reply(load, overlap)));
+                    : draw(key).thenApply(load -> reply(load, overlap)));
   }
 
   /** The answer lets a caller who may not read test a guess at a name, so that leaves a trace. */
@@ -209,6 +217,10 @@ final class LoadEndpoint implements AutoCloseable {
   }
 
   CompletableFuture<Long> draw() {
+    return draw(/* key= */ 0);
+  }
+
+  private CompletableFuture<Long> draw(long key) {
     return tickets
         .call(
             () -> {
@@ -218,7 +230,7 @@ final class LoadEndpoint implements AutoCloseable {
                   pointer.tickets().nextConfirmedTicket()
                       + pointer.latest().provenance().ticketOffset();
               drawn.accumulateAndGet(ticket, Math::max);
-              return ticket;
+              return numbers.firstOf(key, ticket);
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }

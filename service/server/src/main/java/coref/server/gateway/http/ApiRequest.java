@@ -1,7 +1,9 @@
 package coref.server.gateway.http;
 
 import com.google.common.base.Strings;
+import coref.client.ApiConstants;
 import coref.common.BadInputException;
+import coref.dataflow.codec.Hashes;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;
@@ -53,6 +55,14 @@ public record ApiRequest(
       throw new BadInputException(
           "\"%s\" is \"%s\"; expected a whole number".formatted(name, text));
     }
+  }
+
+  /**
+   * A hash that all tries of this request share, or 0 if its client has not said which they are.
+   */
+  public long idempotencyKey() {
+    String key = http().getHeader(ApiConstants.IDEMPOTENCY_KEY_HEADER);
+    return key == null ? 0 : Hashes.of(Hashes.of(caller().account()), Hashes.of(key));
   }
 
   public boolean flag(String name) {

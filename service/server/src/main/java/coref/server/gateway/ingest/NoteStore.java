@@ -13,13 +13,17 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Small documents of keys and values beside the epoch pointer. Each drops its oldest notes. */
-record NoteStore(Deployment deployment) {
+record NoteStore(Deployment deployment, int maxNotes) {
   private static final int MAX_NOTES = 4096;
 
   /** A document has to fit one znode. */
   private static final int MAX_BYTES = 768 << 10;
 
   private static final int MAX_TRIES = 20;
+
+  NoteStore(Deployment deployment) {
+    this(deployment, MAX_NOTES);
+  }
 
   Map<String, String> read(String document) throws IOException {
     return parse(store().notes(document));
@@ -38,7 +42,7 @@ record NoteStore(Deployment deployment) {
       byte[] stored = store().notes(document);
       Map<String, String> notes = new LinkedHashMap<>(parse(stored));
       notes.put(key, change.apply(notes.remove(key)));
-      while (notes.size() > MAX_NOTES || format(notes).length > MAX_BYTES) {
+      while (notes.size() > maxNotes || format(notes).length > MAX_BYTES) {
         notes.remove(notes.keySet().iterator().next());
       }
       if (store().replaceNotes(document, stored, format(notes))) {
