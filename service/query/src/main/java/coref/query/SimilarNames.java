@@ -67,9 +67,11 @@ public record SimilarNames(List<NameMatch> matches, List<SearchName> nearest, bo
                   questions.add(new SimilarNamesQuery(anchor, name, own, most, near, 0));
                 }
               }
-              for (SearchName guess : EnglishSpellings.of(name)) {
+              for (SearchName guess : EnglishSpellings.of(name, NameSpelling.shorten(text), own.iterator().next())) {
                 for (NameIndexKey anchor :
-                    NameIndexKey.allParts(guess.majorWords().get(0), client.sharding())) {
+                    guess.majorWords().size() > 1
+                    ? NameAnchors.soundsToSearch(guess)
+                    : NameIndexKey.allParts(guess.majorWords().get(0), client.sharding())) {
                   questions.add(
                       new SimilarNamesQuery(anchor, guess, own, most, 0, SearchName.SOUND_COST));
                 }

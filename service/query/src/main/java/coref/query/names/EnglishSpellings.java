@@ -1,5 +1,8 @@
 package coref.query.names;
 
+import coref.model.mentions.Mention;
+import java.util.Locale;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,8 +11,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Guesses the English romanization of a name with one major word, such as "S. Lawrow". One word's
- * {@link ConsonantCode} is too common to be an anchor, so such a name is sought by these instead.
+ * Guesses the English romanization of a name that its {@link ConsonantCode} does not lead to. Either
+ * it has one major word, as "S. Lawrow" has, whose code is too common to be an anchor. Or a letter
+ * stands for a consonant of another class, as in "Medvegyev" and "Kuznețov".
  */
 public final class EnglishSpellings {
   /**
@@ -28,6 +32,27 @@ public final class EnglishSpellings {
               "(?<![cksz])h:kh j:zh c(?!h):ch")
           .map(Rules::of)
           .toList();
+
+  /** Letters whose sound is lost with their accents. */
+  private static final Rules ACCENTED = Rules.of("[șşš]:sh [żž]:zh [çč]:ch ï:y");
+
+  /** A language that a name's letters give away, and that has a consonant of another class. */
+  private record Telltale(Pattern letters, Rules rules) {}
+
+  /** Hungarian, but not the Korean "gyeong"; and Romanian. */
+  private static final List<Telltale> TELLTALES =
+      List.of(
+          new Telltale(
+              Pattern.compile("gy(i|e(?!o))"),
+              Rules.of("gy:d ty(?=[ei]):t ny(?=[ei]):n scs:shch cs:ch zs:zh sz:s s:sh c:ts h:kh j:y")),
+          new Telltale(
+              Pattern.compile("[țţ]"),
+              Rules.of(
+                  "[țţ]:ts [șş]ci?:shch [șş]:sh î:y ch:k gh:g c[ei](?=[aou]):ch c(?=[ei]):ch c:k h:kh"
+                      + " j:zh [ei](?=a)|i(?=[ou])|(?<=[aeo])i:y")));
+
+  private static final Pattern SKI = Pattern.compile("(?<=s)k(iy?|y)$");
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
 
   private record Rules(Pattern any, List<String> replacements) {
     static Rules of(String rules) {
@@ -58,13 +83,43 @@ public final class EnglishSpellings {
 
   private EnglishSpellings() {}
 
-  /** Those that differ from it. None if it has several major words. */
-  public static List<SearchName> of(SearchName name) {
-    if (name.majorWords().size() > 1) {
-      return List.of();
-    }
-    String major = name.majorWords().get(0);
+  /**
+   * Those that differ from the name. Few names of several major words have any.
+   *
+   * @param text as it was written, with its accents
+   */
+  public static List<SearchName> of(SearchName name, String text, Mention.Type type) {
+    String written = Normalizer.normalize(text.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
     Set<List<String>> spellings = new LinkedHashSet<>();
+    for (Telltale telltale : TELLTALES) {
+      if (telltale.letters.matcher(written).find()) {
+        spellings.add(respelled(written, telltale.rules, type).words());
+      }
+    }
+    if (name.majorWords().size() == 1) {
+      addOfLoneWord(name, spellings);
+      if (ACCENTED.any.matcher(written).find()) {
+        SearchName spelledOut = respelled(written, ACCENTED, type);
+        spellings.add(spelledOut.words());
+        addOfLoneWord(spelledOut, spellings);
+      }
+      for (List<String> words : List.copyOf(spellings)) {
+        // Zhukovski is listed as Zhukovskiy or Zhukovsky.
+        for (String ending : List.of("kiy", "ky")) {
+          spellings.add(words.stream().map(it -> SKI.matcher(it).replaceAll(ending)).toList());
+        }
+      }
+    }
+    spellings.remove(name.words());
+    return spellings.stream().map(SearchName::new).toList();
+  }
+
+  private static SearchName respelled(String text, Rules rules, Mention.Type type) {
+    return SearchName.of(WORD.matcher(text).replaceAll(word -> rules.apply(word.group())), type);
+  }
+
+  private static void addOfLoneWord(SearchName name, Set<List<String>> spellings) {
+    String major = name.majorWords().get(0);
     for (Rules rules : LANGUAGES) {
       if (!rules.apply(major).equals(major)) {
         spellings.add(
@@ -73,6 +128,5 @@ public final class EnglishSpellings {
                 .toList());
       }
     }
-    return spellings.stream().map(SearchName::new).toList();
   }
 }

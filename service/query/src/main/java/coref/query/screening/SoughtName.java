@@ -1,5 +1,6 @@
 package coref.query.screening;
 
+import coref.query.names.EnglishSpellings;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.query.SimilarNames;
@@ -27,10 +28,14 @@ final class SoughtName {
   /** The name index knows no sources, and any of the names under an anchor may be of theirs. */
   private static final int NEAREST_PER_ANCHOR_IN_SOURCES = 256;
 
+  /** A spelling that follows by rule is nearly as telling as the very name. */
+  private static final int GUESS_COST = 2;
+
   private final String text;
   private final Mention.Type type;
   private final Model model;
   private final List<WeightedName> readings;
+  private final List<SearchName> guesses;
 
   SoughtName(String text, Mention.Type type, Model model) {
     this.text = text;
@@ -40,6 +45,7 @@ final class SoughtName {
         SearchName.readings(new NameSpelling(type, NameSpelling.shorten(text))).stream()
             .map(this::weighted)
             .toList();
+    this.guesses = EnglishSpellings.of(readings.get(0).name(), NameSpelling.shorten(text), type);
   }
 
   String text() {
@@ -94,6 +100,14 @@ final class SoughtName {
     int best = weigh(weighted(other));
     for (WeightedName reading : readings) {
       best = Math.max(best, reading.name().score(other, type));
+    }
+    for (SearchName guess : guesses) {
+      if (guess.majorWords().size() > 1) {
+        best = Math.max(best, weighted(guess).similarity(weighted(other)) - GUESS_COST);
+      }
+      if (other.words().containsAll(guess.majorWords())) {
+        best = Math.max(best, guess.score(other, type) - GUESS_COST);
+      }
     }
     return best;
   }
