@@ -87,6 +87,9 @@ class Table:
 
     file: IO[bytes]
     has_revisions: bool
+    is_delta: bool = False
+    # Of the stored mentions whose earlier statements a file of BODS has to have.
+    history_ids: Sequence[str] = ()
 
     def __iter__(self) -> Iterator[bytes]:
         self.file.seek(0)
@@ -115,13 +118,15 @@ def _converted(file: File, source: Source | None) -> Iterator[Iterable[bytes]]:
     options += source.options() if source else []
     with tempfile.TemporaryDirectory() as folder:
         path, out = os.path.abspath(file.path), Path(folder, "rows.ndjson")
-        done = jar.run("ConvertCommand", [path, "--out", str(out), *options, *file.options])
+        history = Path(folder, "history.json")
+        done = jar.run("ConvertCommand", [path, "--out", str(out), "--history", str(history), *options, *file.options])
         for note in done.stderr.splitlines():
             if note.startswith((path, "  ")):  # Its profile, and the rows that were left out. Not Java's own notes.
                 logging.getLogger("coref").warning("%s", note)
         kind = done.stdout.strip()
         with out.open("rb") as lines:
-            table = Table(lines, has_revisions=kind != "table")
+            ids = json.loads(history.read_bytes()) if history.exists() else ()
+            table = Table(lines, kind == "table with revisions", kind == "delta", ids)
             yield iter(table) if kind == "lines" else table
 
 

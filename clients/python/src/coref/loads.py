@@ -3,9 +3,12 @@
 import json
 import logging
 import random
+import tempfile
 from collections.abc import Iterable, Sequence
 from itertools import zip_longest
+from pathlib import Path
 
+from . import jar
 from .errors import BadInput, Refused
 from .records import Json
 from .transport import Transport
@@ -13,6 +16,8 @@ from .transport import Transport
 _HALF_SAMPLE = 1000
 _SAMPLE_BYTES = 2 << 20
 _NAMES_OTHERS = 409
+_ANSWER_TOO_LARGE = 422
+_IDS_PER_REQUEST = 250
 
 
 def samples_of(lines: Iterable[bytes]) -> list[list[bytes]]:
@@ -66,6 +71,29 @@ def check(transport: Transport, samples: Iterable[Sequence[bytes]], source: Json
         )
     if erased := max(answer["erased"] for answer in answers):
         logging.getLogger("coref").warning("At least %d rows have erased ids, and stay erased", erased)
+
+
+def check_history(transport: Transport, rows: str, ids: Sequence[str]) -> None:
+    """Raises `ValueError` if the converted file of BODS lacks statements about the stored mentions with these ids."""
+    with tempfile.TemporaryDirectory() as folder:
+        stored = Path(folder, "stored.ndjson")
+        with stored.open("w", encoding="utf-8") as lines:
+            for start in range(0, len(ids), _IDS_PER_REQUEST):
+                lines.writelines(
+                    json.dumps(it) + "\n" for it in _holders(transport, ids[start : start + _IDS_PER_REQUEST])
+                )
+        if stored.stat().st_size:
+            jar.run("CheckHistoryCommand", [rows, str(stored)])
+
+
+def _holders(transport: Transport, ids: Sequence[str]) -> list[Json]:
+    try:
+        answer = transport.send("POST", "/v1/relations/holders", body=json.dumps({"ids": ids}).encode())
+    except Refused as refusal:
+        if refusal.status != _ANSWER_TOO_LARGE or len(ids) == 1:
+            raise
+        return _holders(transport, ids[: len(ids) // 2]) + _holders(transport, ids[len(ids) // 2 :])
+    return [it["mention"] for it in answer.confirm("mentions")["mentions"]]
 
 
 def _post(transport: Transport, sample: Sequence[bytes], source: Json) -> Json:

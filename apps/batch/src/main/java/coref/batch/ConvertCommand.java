@@ -1,7 +1,10 @@
 package coref.batch;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.batch.formats.TableFormat;
 import coref.batch.options.ExitCodes;
 import coref.batch.options.InputOptions;
+import coref.batch.tables.NamedFile;
 import coref.batch.tables.TableMentionReader;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
@@ -15,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine;
@@ -27,8 +31,8 @@ import picocli.CommandLine.Spec;
 
 /**
  * Writes a file's mentions as NDJSON, so that the Python client reads a file just as the commands
- * do. It prints what the file was: {@code lines}, {@code table} or {@code table with revisions}. A
- * line that has to be sent in one request with the line before begins with a space.
+ * do. It prints what the file was: {@code lines}, {@code delta}, {@code table} or {@code table with
+ * revisions}. A line that has to be sent in one request with the line before begins with a space.
  */
 @Command(name = "convert")
 public final class ConvertCommand implements Callable<Integer> {
@@ -38,6 +42,14 @@ public final class ConvertCommand implements Callable<Integer> {
 
   @Option(names = "--out", required = true)
   Path out;
+
+  /** For BODS it gets a JSON array: the ids of the mentions for {@link CheckHistoryCommand}. */
+  @Option(names = "--history")
+  Path historyIds;
+
+  /** As for {@code coref ingest}: a file of BODS may lack statements that were loaded before. */
+  @Option(names = "--yes")
+  boolean confirmed;
 
   public static void main(String[] args) {
     System.exit(ExitCodes.run(ExitCodes.configure(new CommandLine(new ConvertCommand())), args));
@@ -55,17 +67,28 @@ public final class ConvertCommand implements Callable<Integer> {
     return 0;
   }
 
-  private String read(InputFile local, Consumer<Mention> mentions) throws IOException {
+  private String read(InputFile given, Consumer<Mention> mentions) throws IOException {
+    boolean mayBeDelta = input.formatOf(given).equals(Optional.of(TableFormat.FTM));
+    InputFile local = mayBeDelta ? NamedFile.rereadable(given) : given;
+    boolean isDelta = input.isDelta(local);
     Consumer<String> notes = spec.commandLine().getErr()::println;
     if (input.formatOf(local).isEmpty()) {
       input.asSource(List.of(local), notes).read(0, 1, mentions);
       return "lines";
     }
+    boolean checksHistory = historyIds != null && input.readsBods() && !confirmed;
+    BodsHistoryCheck history = new BodsHistoryCheck();
     try (TableMentionReader table = input.open(local, notes)) {
       while (table.next()) {
         mentions.accept(table.mention());
+        if (checksHistory) {
+          history.add(table.mention());
+        }
       }
-      return table.hasRevisions() ? "table with revisions" : "table";
+      if (checksHistory) {
+        new ObjectMapper().writeValue(historyIds.toFile(), history.ids());
+      }
+      return isDelta ? "delta" : table.hasRevisions() ? "table with revisions" : "table";
     }
   }
 

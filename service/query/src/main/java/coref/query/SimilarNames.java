@@ -67,11 +67,12 @@ public record SimilarNames(List<NameMatch> matches, List<SearchName> nearest, bo
                   questions.add(new SimilarNamesQuery(anchor, name, own, most, near, 0));
                 }
               }
-              for (SearchName guess : EnglishSpellings.of(name, NameSpelling.shorten(text), own.iterator().next())) {
+              for (SearchName guess :
+                  EnglishSpellings.of(name, NameSpelling.shorten(text), own.iterator().next())) {
                 for (NameIndexKey anchor :
                     guess.majorWords().size() > 1
-                    ? NameAnchors.soundsToSearch(guess)
-                    : NameIndexKey.allParts(guess.majorWords().get(0), client.sharding())) {
+                        ? NameAnchors.soundsToSearch(guess)
+                        : NameIndexKey.allParts(guess.majorWords().get(0), client.sharding())) {
                   questions.add(
                       new SimilarNamesQuery(anchor, guess, own, most, 0, SearchName.SOUND_COST));
                 }

@@ -2,6 +2,7 @@ package coref.cli.ingest;
 
 import static java.util.stream.Collectors.joining;
 
+import coref.batch.BodsHistoryCheck;
 import coref.batch.formats.TableFormat;
 import coref.batch.options.InputOptions;
 import coref.batch.output.LocalPaths;
@@ -17,6 +18,7 @@ import coref.common.BadInputException;
 import coref.feeds.s3.S3Store;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
+import coref.model.mentions.Mention;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -351,12 +353,21 @@ final class FileIngest {
 
   private void requireEarlierStatements() throws IOException, InterruptedException {
     BodsHistoryCheck history = new BodsHistoryCheck();
-    FileLines lines = silentLines(history);
+    FileLines lines =
+        silentLines(
+            new InputObserver() {
+              @Override
+              public void mention(Mention party) {
+                history.add(party);
+              }
+            });
     for (InputFile file : files) {
       lines.read(file, (line, number) -> {});
     }
     Barrier.awaitHeld(client, new EpochFailureMonitor(client, options.failureTimeout));
-    history.requireEarlierStatements(new StoredRecords(client));
+    StoredRecords wronged = new StoredRecords(client);
+    wronged.fetch(history.ids(), history::wouldBeWrong);
+    BodsHistoryCheck.requireNone(wronged.mentions().keySet());
   }
 
   private boolean checksIds() {

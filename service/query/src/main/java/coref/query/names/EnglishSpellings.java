@@ -1,19 +1,19 @@
 package coref.query.names;
 
 import coref.model.mentions.Mention;
-import java.util.Locale;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Guesses the English romanization of a name that its {@link ConsonantCode} does not lead to. Either
- * it has one major word, as "S. Lawrow" has, whose code is too common to be an anchor. Or a letter
- * stands for a consonant of another class, as in "Medvegyev" and "Kuznețov".
+ * Guesses the English romanization of a name that its {@link ConsonantCode} does not lead to.
+ * Either it has one major word, as "S. Lawrow" has, whose code is too common to be an anchor. Or a
+ * letter stands for a consonant of another class, as in "Medvegyev" and "Kuznețov".
  */
 public final class EnglishSpellings {
   /**
@@ -44,7 +44,8 @@ public final class EnglishSpellings {
       List.of(
           new Telltale(
               Pattern.compile("gy(i|e(?!o))"),
-              Rules.of("gy:d ty(?=[ei]):t ny(?=[ei]):n scs:shch cs:ch zs:zh sz:s s:sh c:ts h:kh j:y")),
+              Rules.of(
+                  "gy:d ty(?=[ei]):t ny(?=[ei]):n scs:shch cs:ch zs:zh sz:s s:sh c:ts h:kh j:y")),
           new Telltale(
               Pattern.compile("[țţ]"),
               Rules.of(

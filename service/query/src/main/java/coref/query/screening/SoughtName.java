@@ -1,11 +1,11 @@
 package coref.query.screening;
 
-import coref.query.names.EnglishSpellings;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.query.SimilarNames;
 import coref.query.index.NameIndexKey;
 import coref.query.index.NamePostingList;
+import coref.query.names.EnglishSpellings;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import coref.query.names.WeightedName;

@@ -1,4 +1,4 @@
-package coref.cli.ingest;
+package coref.batch;
 
 import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
@@ -7,7 +7,6 @@ import coref.model.mentions.Relation;
 import coref.model.mentions.RelationJson;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.io.IOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,7 +16,7 @@ import java.util.Set;
  * from all its statements, so the new ones alone would give wrong owners. It hears the files, and
  * then compares them with what is stored. See journal/relations-in-a-delta.md.
  */
-final class BodsHistoryCheck implements InputObserver {
+public final class BodsHistoryCheck {
   private final Set<String> parties = new HashSet<>();
 
   /** The subjects of relationships that the interested party has to hold. */
@@ -25,8 +24,7 @@ final class BodsHistoryCheck implements InputObserver {
 
   private final LongSet stated = new LongOpenHashSet();
 
-  @Override
-  public void mention(Mention party) {
+  public void add(Mention party) {
     parties.add(party.id());
     for (Relation relation : RelationJson.of(party)) {
       stated.add(key(party.id(), relation));
@@ -47,12 +45,22 @@ final class BodsHistoryCheck implements InputObserver {
     return Hashes.of(holder + "\n" + new Relation(relation.other(), false, relation.kind(), open));
   }
 
-  /** Call it when a snapshot has all that was sent before. */
-  void requireEarlierStatements(StoredRecords stored) throws IOException, InterruptedException {
-    subjects.removeAll(parties);
-    stored.fetch(parties, it -> parties.contains(it.id()) && losesRelations(it));
-    stored.fetch(subjects, it -> subjects.contains(it.id()) && holdsOwners(it));
-    Set<String> ids = stored.mentions().keySet();
+  /** Those of the stored mentions that have to be judged, once all parties are added. */
+  public Set<String> ids() {
+    Set<String> ids = new HashSet<>(parties);
+    ids.addAll(subjects);
+    return ids;
+  }
+
+  /** Ask it of a snapshot that has all that was sent before. */
+  public boolean wouldBeWrong(Mention stored) {
+    return parties.contains(stored.id())
+        ? losesRelations(stored)
+        : subjects.contains(stored.id()) && holdsOwners(stored);
+  }
+
+  /** Refuses the files if these are the ids of any that would be wrong. */
+  public static void requireNone(Set<String> ids) {
     if (!ids.isEmpty()) {
       throw new BadInputException(
           ("the input lacks earlier statements about stored parties (%d, such as %s), whose owners"
