@@ -13,9 +13,11 @@ import coref.distributor.backup.PublishedLog;
 import coref.distributor.backup.ReplayedMentions;
 import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.RoundContext;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
+import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -23,6 +25,7 @@ import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.filings.NumberNotes;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
+import coref.inference.stages.rebuild.ReplacedBodyCheck;
 import coref.model.mentions.PartyId;
 import coref.query.index.QueryIndex;
 import coref.store.Orders;
@@ -139,7 +142,11 @@ final class RecordSalvager {
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     RecordRepair repair =
         new RecordRepair(
-            published.resolution(), published.epoch(), Set.copyOf(damaged.keySet()), liveIds);
+            published.resolution(),
+            published.epoch(),
+            Set.copyOf(damaged.keySet()),
+            liveIds,
+            bodyCheck(published, lost, passes));
     if (!logged.streams().equals(Cut.EMPTY)) {
       var admission =
           new ResumeAdmissionStage(
@@ -185,6 +192,16 @@ final class RecordSalvager {
                 older.oldestEpoch(),
                 WallClock.OF_PROCESS.millis());
     return passes.result(published.resolution(), published.provenance().with(state));
+  }
+
+  private ReplacedBodyCheck bodyCheck(
+      Manifest published, Set<Long> lost, RebuildPassExecutor passes) {
+    ResolutionState resolution = published.resolution();
+    return resolution.model() == null
+            || published.provenance().format().needsRebuild()
+            || lost.contains(Manifest.blobOfModel(resolution.model().address()))
+        ? ReplacedBodyCheck.NONE
+        : new ReplacedBodyCheck(RoundContext.after(resolution, settings, passes.models()));
   }
 
   /** A backup's copy is preferred, since an older snapshot may expire meanwhile. */

@@ -26,10 +26,12 @@ import coref.inference.schema.Redirect;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.RankedBody;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.ids.IdHistoryRecount;
+import coref.inference.stages.rebuild.ReplacedBodyCheck.Survivor;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
 import coref.model.mentions.WithheldParties;
@@ -55,15 +57,20 @@ import java.util.TreeMap;
  * so assignments are taken from those rows where they survive. Failing that a mention keeps its
  * last surviving assignment, and is listed for it, and the search takes it out again if it is
  * somebody else's. If there is none, or that entity's row shows it to be out of date, the mention
- * gets a new entity. Mentions whose last surviving id has been retired get a new one together. The
- * caller must have dropped the entities and pages of any shard that has lost some of them.
+ * gets a new entity. So does one whose body has gone back to another party. Mentions whose last
+ * surviving id has been retired get a new one together. The caller must have dropped the entities
+ * and pages of any shard that has lost some of them.
  *
  * @param epoch that of the damaged snapshot. A move whose record is lost is dated to it
  * @param damaged the shards that have lost segments of their record
  * @param liveIds for shards that have lost files, a table with a row for each live entity
  */
 public record RecordRepair(
-    ResolutionState resolution, long epoch, Set<Integer> damaged, Map<Integer, Table> liveIds)
+    ResolutionState resolution,
+    long epoch,
+    Set<Integer> damaged,
+    Map<Integer, Table> liveIds,
+    ReplacedBodyCheck bodies)
     implements Serializable {
   /** Counts the lost mentions whose entities are listed. */
   public static final String LISTED_MENTIONS = "listed_mentions";
@@ -85,6 +92,11 @@ public record RecordRepair(
 
   /** The mentions in quarantine that share their entity. */
   private static final Channel<Void> NOT_ALONE = Channel.ofKeys("not_alone");
+
+  public RecordRepair(
+      ResolutionState resolution, long epoch, Set<Integer> damaged, Map<Integer, Table> liveIds) {
+    this(resolution, epoch, damaged, liveIds, ReplacedBodyCheck.NONE);
+  }
 
   /**
    * Returns counters whose reports are the parts of a {@link LossList}.
@@ -254,19 +266,21 @@ public record RecordRepair(
     public Channels channels() {
       return new Channels()
           .reads(MEMBER_OWNERS)
-          .sends(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES);
+          .sends(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES, Survivor.CHANNEL);
     }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, repair.tables());
       LongSet members = new LongOpenHashSet();
+      LongSet moved = new LongOpenHashSet();
       exchange.forEach(
           MEMBER_OWNERS,
           (handle, entity) -> {
             members.add(handle);
             Assignment stored = lookup.assignment(handle);
             if (stored != null && stored.entity() != entity) {
+              moved.add(handle);
               exchange.send(LOST_MOVES, stored.entity(), entity);
               FormerIds.of(shard, handle)
                   .afterLeaving(stored.entity(), repair.epoch)
@@ -301,6 +315,11 @@ public record RecordRepair(
             Assignment assignment = lookup.assignment(handle);
             if (assignment == null) {
               assignment = takeFromOtherGeneration(handle, shard);
+            }
+            if (members.contains(handle)
+                && !lookup.isQuarantined(handle)
+                && (moved.contains(handle) || new RankedBody(body).isSubstitute())) {
+              repair.bodies.ask(assignment.entity(), handle, body, exchange);
             }
             if (assignment == null) {
               repair.assignNewEntity(handle, shard, lost);
@@ -416,13 +435,15 @@ public record RecordRepair(
     @Override
     public Channels channels() {
       return new Channels()
-          .reads(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES)
+          .reads(MemberReport.CHANNEL, LOST_MEMBERS, LOST_MOVES, Survivor.CHANNEL)
           .sends(Placement.CHANNEL, NOT_ALONE);
     }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LongSet assigned = new LongOpenHashSet();
+      LongSet strangers = repair.bodies.findStrangers(shard, exchange);
+      Long2LongMap counts = new Long2LongRBTreeMap();
       exchange.forEachKey(
           MemberReport.CHANNEL,
           (entity, reported) -> {
@@ -431,7 +452,10 @@ public record RecordRepair(
                 reported.stream().anyMatch(MemberReport::unconfirmed) && listsAll(entity, shard);
             List<MemberReport> members = new ArrayList<>();
             for (MemberReport member : reported) {
-              if (denies && member.unconfirmed) {
+              if (strangers.contains(member.handle)) {
+                counts.mergeLong(entity, 1, Long::sum);
+                evict(member, exchange);
+              } else if (denies && member.unconfirmed) {
                 evict(member, exchange);
               } else {
                 members.add(member);
@@ -465,14 +489,13 @@ public record RecordRepair(
               new Redirect(EntityIds.NONE, List.of(entity)).store(shard, id);
             }
           });
-      Long2LongMap counts = new Long2LongRBTreeMap();
       exchange.forEach(LOST_MEMBERS, (entity, none) -> counts.mergeLong(entity, 1, Long::sum));
       if (repair.withOnlyProfiles().contains(shard.index())) {
         return; // The caller lists this shard's losses, from the query index.
       }
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
-      counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
+      counters.add(LISTED_MENTIONS, counts.values().longStream().sum() - strangers.size());
       lost.addTo(counters);
     }
 
