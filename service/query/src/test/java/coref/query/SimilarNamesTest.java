@@ -248,6 +248,8 @@ final class SimilarNamesTest {
     "B. Żukowski, 'ZHUKOVSKIY, Boris Lvovich'",
     "I. Šuvalov, 'SHUVALOV, Igor Ivanovich'",
     "S. Choïgou, 'SHOYGU, Sergey'",
+    "W. Kaganski, 'KAGANSKIY, Vladimir Yakovlevich'",
+    "W. Resnik, 'REZNIK, Vladislav Matusovich'",
     "Loukachenko, 'LUKASHENKO, Aleksandr'",
     "حسن قاسم, 'QASIM, Hasan Ali'",
     "M. A. Okafor, 'OKAFOR, Maria Ada'"

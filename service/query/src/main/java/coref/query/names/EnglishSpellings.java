@@ -17,13 +17,14 @@ import java.util.stream.Stream;
  */
 public final class EnglishSpellings {
   /**
-   * German twice, French, Polish, Dutch, Nordic, Spanish and Turkish. The first rule that fits
-   * wins.
+   * German three times, French, Polish, Dutch, Nordic, Spanish and Turkish. The first rule that
+   * fits wins.
    */
   private static final List<Rules> LANGUAGES =
       Stream.of(
               "schtsch:shch tsch:ch dsch:dzh sch:sh ch:kh ss:s w:v j:y z:ts x:ks",
               "schtsch:shch tsch:ch sch:zh ch:kh ss:s s(?=[aeiou]):z w:v j:y z:ts",
+              "schtsch:shch tsch:ch sch:zh ch:kh ss:s s(?=[aeioubdgjlmnw]):z w:v j:y z:ts",
               "chtch:shch tch:ch ch:sh dj:dzh j:zh ou:u gu(?=[ei]):g ss:s ine$:in",
               "szcz:shch cz:ch sz:sh ch:kh c:ts ie:e w:v j:y",
               "sjtsj:shch tsj:ch sj:sh zj:zh ch:kh oe:u j:y",
@@ -52,7 +53,7 @@ public final class EnglishSpellings {
                   "[țţ]:ts [șş]ci?:shch [șş]:sh î:y ch:k gh:g c[ei](?=[aou]):ch c(?=[ei]):ch c:k h:kh"
                       + " j:zh [ei](?=a)|i(?=[ou])|(?<=[aeo])i:y")));
 
-  private static final Pattern SKI = Pattern.compile("(?<=s)k(iy?|y)$");
+  private static final Pattern ADJECTIVE_ENDING = Pattern.compile("(?<=sk|zh|sh|ch)(iy?|y)$");
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
 
   private record Rules(Pattern any, List<String> replacements) {
@@ -106,8 +107,9 @@ public final class EnglishSpellings {
       }
       for (List<String> words : List.copyOf(spellings)) {
         // Zhukovski is listed as Zhukovskiy or Zhukovsky.
-        for (String ending : List.of("kiy", "ky")) {
-          spellings.add(words.stream().map(it -> SKI.matcher(it).replaceAll(ending)).toList());
+        for (String ending : List.of("iy", "y")) {
+          spellings.add(
+              words.stream().map(it -> ADJECTIVE_ENDING.matcher(it).replaceAll(ending)).toList());
         }
       }
     }
@@ -122,7 +124,7 @@ public final class EnglishSpellings {
   private static void addOfLoneWord(SearchName name, Set<List<String>> spellings) {
     String major = name.majorWords().get(0);
     for (Rules rules : LANGUAGES) {
-      if (!rules.apply(major).equals(major)) {
+      if (!rules.apply(major).equals(major) || ADJECTIVE_ENDING.matcher(major).find()) {
         spellings.add(
             name.words().stream()
                 .map(word -> word.length() == 1 || word.equals(major) ? rules.apply(word) : word)
