@@ -1,5 +1,6 @@
 package coref.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,9 +53,10 @@ public final class TableLoad implements AutoCloseable {
    */
   public long beginListing(String source, String id) throws IOException, InterruptedException {
     replacement = claim(source, id);
-    return CorefClient.confirm(
-            client.post("/v1/loads?" + queryOfWithdrawals(), new byte[0]), "load")
-        .asLong();
+    JsonNode drawn = client.post("/v1/loads?" + queryOfWithdrawals(), new byte[0]);
+    // The listing is in vain if the service will not take this load's rows.
+    beginReplacing(source, id);
+    return CorefClient.confirm(drawn, "load").asLong();
   }
 
   private List<String> claim(String source, String id) throws IOException, InterruptedException {
