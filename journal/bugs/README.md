@@ -39,9 +39,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A settled snapshot held a false merge that its mentions disprove](accuracy/settled-with-a-false-merge.md)
 - [Standard wording, or an agent's address in a text, joined namesakes](accuracy/shared-wording-joins-namesakes.md)
 - [A name with two commas joined unrelated companies](accuracy/two-commas-join-companies.md)
-- [An employer that the fit has not seen joins namesakes](accuracy/new-employer-joins-namesakes.md)
+- [An employer that the fit had not seen joined namesakes](accuracy/new-employer-joins-namesakes.md)
 - [A prolific director was taken for a crowd](accuracy/prolific-namesake-falls-apart.md)
-- [The short labels of a form join namesakes](accuracy/short-labels-join-namesakes.md)
+- [The short labels of a form joined namesakes](accuracy/short-labels-join-namesakes.md)
 - [Wording that was used of one name alone joined its bearers](accuracy/wording-under-one-name.md)
 
 ## Backups
