@@ -23,8 +23,6 @@ public enum RpcMethod {
   REGISTER_VALUE(24),
   /** To a relay: which value does a majority of the registers hold? */
   REGISTER_READ(27),
-  /** To the gateway that caches the replies to a URL, for one or with one. */
-  SHARE_RESPONSE(28),
   /** To a log writer, with the audit entry of a read. */
   LOG_READ(25),
   /** To a shard server, with files to put into a backup. */

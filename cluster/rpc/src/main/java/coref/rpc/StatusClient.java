@@ -146,7 +146,7 @@ public final class StatusClient {
   }
 
   /** The payload as a handler takes it that {@link StatusServer#forOwnCluster} guards. */
-  public byte[] inCluster(byte[] payload) {
+  private byte[] inCluster(byte[] payload) {
     return Bytes.concat(StatusServer.prefixOf(cluster()), payload);
   }
 

@@ -12,8 +12,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.rpc.EventLoop;
 import coref.rpc.RpcClient;
 import coref.rpc.RpcMethod;
-import coref.rpc.StatusClient;
-import coref.rpc.StatusServer;
 import coref.server.shards.ShardLoadRequest;
 import coref.store.backup.UploadTask;
 import coref.store.snapshot.Manifest;
@@ -37,7 +35,6 @@ public final class NodeClients implements SegmentLoadClient {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
 
   private final RpcClient rpcClient;
-  private final StatusClient statusClient;
   private final Supplier<ClusterMembers> members;
   private final Map<Integer, ShardLoadRequest> changes = new HashMap<>();
   private SegmentStacks newest = new SegmentStacks(List.of());
@@ -47,7 +44,6 @@ public final class NodeClients implements SegmentLoadClient {
       throws IOException {
     this.rpcClient = new RpcClient(loop, self, MAX_SILENCE, Duration.ZERO);
     this.members = members;
-    this.statusClient = StatusClient.of(self);
   }
 
   @Override
@@ -89,11 +85,6 @@ public final class NodeClients implements SegmentLoadClient {
   private CompletableFuture<byte[]> load(String node, Stream<ShardLoadRequest> requests) {
     byte[] payload = ShardLoadRequest.toBytes(requests.toList());
     return payload.length == 0 ? completedFuture(payload) : call(node, RpcMethod.LOAD, payload);
-  }
-
-  /** A call to a handler that {@link StatusServer#forOwnCluster} guards. */
-  CompletableFuture<byte[]> callInCluster(String node, RpcMethod call, byte[] payload) {
-    return call(node, call, statusClient.inCluster(payload));
   }
 
   CompletableFuture<byte[]> call(String node, RpcMethod call, byte[] payload) {

@@ -37,7 +37,6 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.backend.ClusterHealth;
 import coref.server.gateway.backend.Deployment;
-import coref.server.gateway.backend.SharedResponses;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
@@ -83,7 +82,6 @@ public final class NodeServer implements Deployment {
   private static final Duration SLOW_NODE_BACKOFF = Duration.ofSeconds(2);
 
   private static final Duration LOG_WRITER_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration RESPONSE_OWNER_TIMEOUT = Duration.ofMillis(10);
   private static final Duration SIZE_CHECK_PAUSE = Duration.ofSeconds(1);
 
   /** Less than a feed's epoch takes where disks are full. */
@@ -111,7 +109,6 @@ public final class NodeServer implements Deployment {
   private final BacklogQuota backlog;
   private final BorrowedReserve borrowedReserve = new BorrowedReserve(System::nanoTime);
   private final RpcServer.RpcHandler relay;
-  private final RpcServer.RpcHandler responseOwner;
   private Gateway gateway;
   private ShardPreloader preloader;
 
@@ -136,9 +133,6 @@ public final class NodeServer implements Deployment {
     logWriter = new LogWriter(ownStream, Scheduler.of(peerLoop));
     backlog = new BacklogQuota(node.id(), this::backlogOf);
     relay = storage.shareRounds(cluster.relays());
-    responseOwner =
-        StatusServer.forOwnCluster(
-            node, (call, message) -> completedFuture(gateway.shareResponse(message)));
   }
 
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
@@ -227,7 +221,6 @@ public final class NodeServer implements Deployment {
     return switch (call) {
       case READ -> server.answerPeer(ShardReadRequest.fromBytes(payload));
       case REGISTER_READ -> relay.answer(call, payload);
-      case SHARE_RESPONSE -> responseOwner.answer(call, payload);
       case LOAD -> {
         gateway.expectEpoch();
         yield server.loadAll(ShardLoadRequest.listOf(payload));
@@ -313,28 +306,6 @@ public final class NodeServer implements Deployment {
         .filter(writer -> !writer.equals(node.id()))
         .map(writer -> nodeClients.call(writer, RpcMethod.LOG_READ, entry))
         .map(call -> call.thenRun(() -> {}).orTimeout(millis, MILLISECONDS));
-  }
-
-  @Override
-  public SharedResponses.Owners responseOwners() {
-    return (snapshot, shard, message) ->
-        cluster.servingNodes(shard, snapshot.sharding().shards()).stream()
-            .findFirst()
-            .filter(owner -> !owner.equals(node.id()))
-            .map(owner -> callResponseOwner(owner, message));
-  }
-
-  /** It times out on the event loop, which goes on with the query and has a query's priority. */
-  private CompletableFuture<byte[]> callResponseOwner(String owner, byte[] message) {
-    CompletableFuture<byte[]> reply =
-        nodeClients.callInCluster(owner, RpcMethod.SHARE_RESPONSE, message);
-    loop.runInlineOrSchedule(
-        () -> {
-          long timer =
-              loop.vertx().setTimer(RESPONSE_OWNER_TIMEOUT.toMillis(), late -> reply.cancel(false));
-          var unused = reply.whenComplete((body, failure) -> loop.vertx().cancelTimer(timer));
-        });
-    return reply;
   }
 
   @Override

@@ -390,11 +390,6 @@ public final class Gateway implements AutoCloseable {
     return audit.storeRead(entry);
   }
 
-  /** Answers another gateway's call for a cached reply, or with one. */
-  public byte[] shareResponse(byte[] message) {
-    return queries.answerAsOwner(message);
-  }
-
   /** How much this gateway has taken in that no snapshot holds, in ordinary mentions. */
   public long backlog() {
     return ingest.weight();

@@ -35,11 +35,6 @@ public interface Deployment {
     return Optional.empty();
   }
 
-  /** The default is for a service with one gateway. */
-  default SharedResponses.Owners responseOwners() {
-    return (snapshot, shard, message) -> Optional.empty();
-  }
-
   /**
    * The shards of a published snapshot.
    *

@@ -53,7 +53,7 @@ public final class ResponseCache {
     return completedFuture(known);
   }
 
-  synchronized ApiResponse get(long wanted, String url) {
+  private synchronized ApiResponse get(long wanted, String url) {
     if (wanted > epoch) {
       epoch = wanted;
       replies.invalidateAll();
@@ -61,7 +61,7 @@ public final class ResponseCache {
     return wanted == epoch ? replies.getIfPresent(url) : null;
   }
 
-  synchronized ApiResponse put(long madeFrom, String url, ApiResponse reply) {
+  private synchronized ApiResponse put(long madeFrom, String url, ApiResponse reply) {
     if (madeFrom == epoch && sizeOf(url, reply) <= maxBytes / MAX_ENTRY_DIVISOR) {
       replies.put(url, reply);
     }

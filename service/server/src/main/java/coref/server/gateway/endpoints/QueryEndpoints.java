@@ -24,7 +24,6 @@ import coref.server.gateway.backend.AdmissionQueue;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.ResponseCache;
-import coref.server.gateway.backend.SharedResponses;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -76,7 +75,6 @@ public final class QueryEndpoints {
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final ResponseCache cache;
-  private final SharedResponses shared;
 
   /** By the address of the model that has learned them. */
   private final AsyncLoadingCache<String, Set<String>> dateLayouts;
@@ -92,7 +90,6 @@ public final class QueryEndpoints {
     this.deployment = deployment;
     this.epochs = epochs;
     this.cache = new ResponseCache(CACHE_BYTES, metrics::cacheHit);
-    this.shared = new SharedResponses(cache, deployment.responseOwners(), metrics::cacheHit);
     this.dateLayouts =
         Caffeine.newBuilder()
             .maximumSize(CACHED_MODELS)
@@ -138,7 +135,6 @@ public final class QueryEndpoints {
           return reading(
                   request,
                   query.hasDateRange() ? EXPENSIVE_QUERY_ITEMS : query.limit(),
-                  query.similar(),
                   question,
                   QueryEndpoints::writeHits)
               .apply(snapshot);
@@ -201,50 +197,30 @@ public final class QueryEndpoints {
   /** Answers a long question that its URL does not name, so that it cannot be cached. */
   public <T> CompletableFuture<ApiResponse> answerUncached(
       ApiRequest request, Manifest snapshot, SnapshotQuery<T> query, ResultWriter<T> writer) {
-    return longPages.submit(() -> ask(request, snapshot, query, writer, () -> {}));
+    return longPages.submit(() -> ask(request, snapshot, query, writer));
   }
 
   public <T> SnapshotSelector.SnapshotHandler reading(
       ApiRequest request, int items, SnapshotQuery<T> query, ResultWriter<T> writer) {
-    return reading(request, items, items > DEFAULT_PAGE_SIZE, query, writer);
-  }
-
-  /** A question that is {@code dear} is likely to read enough shards to be worth sharing. */
-  private <T> SnapshotSelector.SnapshotHandler reading(
-      ApiRequest request, int items, boolean dear, SnapshotQuery<T> query, ResultWriter<T> writer) {
     AdmissionQueue admissionQueue = items > DEFAULT_PAGE_SIZE ? longPages : others;
     // No URL has a space.
     String url = request.http().uri() + (request.caller().seesReplacedBodies() ? " all" : "");
-    return snapshot -> {
-      Function<Runnable, CompletableFuture<ApiResponse>> maker =
-          onRead -> ask(request, snapshot, query, writer, onRead);
-      return cache.getOrCompute(
-          snapshot.epoch(),
-          url,
-          () ->
-              admissionQueue.submit(
-                  () -> dear ? shared.getOrCompute(snapshot, url, maker) : maker.apply(() -> {})));
-    };
-  }
-
-  /** What this node answers as the owner of a URL. */
-  public byte[] answerAsOwner(byte[] message) {
-    return shared.answer(message);
+    return snapshot ->
+        cache.getOrCompute(
+            snapshot.epoch(),
+            url,
+            () -> admissionQueue.submit(() -> ask(request, snapshot, query, writer)));
   }
 
   private <T> CompletableFuture<ApiResponse> ask(
-      ApiRequest request,
-      Manifest snapshot,
-      SnapshotQuery<T> query,
-      ResultWriter<T> writer,
-      Runnable onRead) {
+      ApiRequest request, Manifest snapshot, SnapshotQuery<T> query, ResultWriter<T> writer) {
     if (request.http().response().closed()) {
       throw ProblemException.unavailable("The client has hung up.");
     }
     long epoch = snapshot.epoch();
     asked.incrementAndGet();
     return query
-        .apply(reader(snapshot, request, onRead))
+        .apply(reader(snapshot, request))
         .thenApply(
             found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
   }
@@ -255,16 +231,7 @@ public final class QueryEndpoints {
 
   /** A reader that charges all that it reads to the request. */
   public SnapshotReader reader(Manifest snapshot, ApiRequest request) {
-    return reader(snapshot, request, () -> {});
-  }
-
-  private SnapshotReader reader(Manifest snapshot, ApiRequest request, Runnable onRead) {
-    ShardTransport transport = reader(snapshot).shards().transport();
-    ShardTransport shards =
-        (epoch, shard, questions) -> {
-          onRead.run();
-          return transport.send(epoch, shard, questions);
-        };
+    ShardTransport shards = reader(snapshot).shards().transport();
     return new SnapshotReader(
         snapshot, shards.meteredBy(bytes -> request.memory().charge(COPIES_OF_A_READ * bytes)));
   }
