@@ -89,6 +89,7 @@ final class ResidentAttempt implements EpochWorkers {
   private int mailedStage;
 
   private byte[] input;
+  private boolean inputChanged;
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
@@ -173,10 +174,10 @@ final class ResidentAttempt implements EpochWorkers {
     }
   }
 
-  /** The workers learn of it before the next stage. */
+  /** The workers learn of it with the next stage, which has to run on all shards. */
   void amendInput(byte[] amended) {
     input = amended;
-    viewChanged = true;
+    inputChanged = true;
   }
 
   /** Takes back the nodes that have returned, and removes the impaired. Says if there were any. */
@@ -250,6 +251,7 @@ final class ResidentAttempt implements EpochWorkers {
       String message = "it got %d bytes of mail, of %d".formatted(outcome.bytesReceived, bytesSent);
       throw new AttemptFailedException(stage.name(), Reason.MACHINES, message, null);
     }
+    inputChanged = false;
     mailed = outcome.mailed;
     bytesSent = outcome.bytesSent;
     history = history.withDigest(past.size(), outcome.digest);
@@ -408,7 +410,8 @@ final class ResidentAttempt implements EpochWorkers {
 
   private Outcome order(int stage, EncodedStage code, BitSet busy) {
     replayed = stage;
-    Outcome outcome = await(orders.run(stage, history, code, busy));
+    byte[] changed = inputChanged ? input : new byte[0];
+    Outcome outcome = await(orders.run(stage, history, code, changed, busy));
     if (!outcome.failed() && orders.isReplaying()) {
       stragglers.afterReplayedStage(view, outcome);
     }

@@ -94,10 +94,12 @@ final class StageOrders {
    * Completes with the sum over all shards, once the stage's mail has arrived. Call it only when
    * the stage before has ended.
    *
+   * @param input as in {@link RunOrder}
    * @param busy the nodes that may have something to do
    */
-  CompletableFuture<Outcome> run(int stage, StageHistory history, EncodedStage code, BitSet busy) {
-    RunOrder order = new RunOrder(stage, history, shardsPast(stage), code);
+  CompletableFuture<Outcome> run(
+      int stage, StageHistory history, EncodedStage code, byte[] input, BitSet busy) {
+    RunOrder order = new RunOrder(stage, history, shardsPast(stage), code, input);
     replays = !order.ahead().isEmpty();
     watched.clear();
     askedAt = registry.scheduler.nanoTime();

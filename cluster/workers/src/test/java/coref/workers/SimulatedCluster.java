@@ -62,6 +62,9 @@ final class SimulatedCluster {
   /** Whether each wait is long enough for all that a node can compute ahead. */
   boolean fillsWaits;
 
+  /** How many views the row leaders have been sent. */
+  int views;
+
   /** Where tasks find storage; or null for stages that need none. */
   TaskEnvironment environment;
 
@@ -199,6 +202,7 @@ final class SimulatedCluster {
     }
 
     private CompletableFuture<byte[]> answer(RpcMethod method, byte[] payload) {
+      views += method == RpcMethod.ROW_VIEW ? 1 : 0;
       if (method == RpcMethod.RUN || method == RpcMethod.ROW_RUN) {
         ByteReader in = new ByteReader(payload);
         if (method == RpcMethod.ROW_RUN) { // A leader's order to itself does not pass here.

@@ -55,6 +55,7 @@ class SlowDayTest {
   private static Manifest loaded;
   private static Map<String, Long> rowsAtOnce;
   private static int tasksAtOnce;
+  private static int viewsAtOnce;
 
   @BeforeAll
   static void loadAndResolveTheDayAtOnce() throws Exception {
@@ -66,6 +67,7 @@ class SlowDayTest {
       day().forEach(service::append);
       rowsAtOnce = service.rowsOf(service.lead());
       tasksAtOnce = service.tasks;
+      viewsAtOnce = service.cluster.views;
     }
   }
 
@@ -89,6 +91,7 @@ class SlowDayTest {
           .isGreaterThan(DAY * 9 / 10);
       assertThat(service.indexEntriesFound.values().stream().mapToLong(it -> it).sum())
           .isGreaterThan(DAY * 9 / 10);
+      assertThat(service.cluster.views).isPositive().isEqualTo(viewsAtOnce);
       assertThat(service.cluster.nodes).noneMatch(SimulatedCluster.Node::holdsData);
     }
   }

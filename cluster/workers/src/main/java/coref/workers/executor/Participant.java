@@ -216,7 +216,7 @@ final class Participant {
   /** Completes once every shard has run the stage and its mail has left. */
   private CompletableFuture<Outcome> run(RunOrder order) {
     int number = order.number();
-    state = state.with(order.history());
+    state = state.after(order);
     shards.values().forEach(shard -> shard.onOrder(number, order.fingerprint()));
     boolean needsMail = order.stage().needsMail();
     boolean waits = order.stage().isLight() || order.stage().waitsForStorage();

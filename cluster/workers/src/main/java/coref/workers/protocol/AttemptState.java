@@ -30,8 +30,9 @@ public record AttemptState(View view, byte[] input, StageHistory history, int ma
     return other.view.id.term() < view.id.term() && history.has(0, other.history.fingerprint(0));
   }
 
-  public AttemptState with(StageHistory later) {
-    return new AttemptState(view, input, later, mailedStage);
+  public AttemptState after(RunOrder order) {
+    return new AttemptState(
+        view, order.input().length > 0 ? order.input() : input, order.history(), mailedStage);
   }
 
   public byte[] toBytes() {

@@ -9,8 +9,14 @@ import java.util.BitSet;
  * together with the rest of that.
  *
  * @param ahead the shards that have this stage's mail already. Empty unless the stage is replayed
+ * @param input as in {@link AttemptState}, if it has changed since the last stage. Else empty
  */
-public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedStage stage) {
+public record RunOrder(
+    int number, StageHistory history, BitSet ahead, EncodedStage stage, byte[] input) {
+  public RunOrder(int number, StageHistory history, BitSet ahead, EncodedStage stage) {
+    this(number, history, ahead, stage, new byte[0]);
+  }
+
   public long fingerprint() {
     return history.fingerprint(number);
   }
@@ -27,7 +33,8 @@ public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedSt
         .varint(stage.waitsForStorage() ? 1 : 0)
         .varint(stage.needsMail() ? 1 : 0)
         .varint(stage.isLight() ? 1 : 0)
-        .bytes(stage.code());
+        .bytes(stage.code())
+        .bytes(input);
   }
 
   public static RunOrder read(ByteReader in) {
@@ -35,6 +42,7 @@ public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedSt
         in.count(),
         StageHistory.read(in),
         BitSet.valueOf(in.bytes()),
-        new EncodedStage(in.count() == 1, in.count() == 1, in.count() == 1, in.bytes()));
+        new EncodedStage(in.count() == 1, in.count() == 1, in.count() == 1, in.bytes()),
+        in.bytes());
   }
 }
