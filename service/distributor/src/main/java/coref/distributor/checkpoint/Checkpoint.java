@@ -35,13 +35,18 @@ import org.slf4j.LoggerFactory;
  * series has to be in the steps' names. If a name differs, the work begins again.
  *
  * <p>The stored steps may be why attempts fail, as when a file of theirs is lost. So they are given
- * up once the failures have lasted as long as the steps did, which at most doubles the delay. See
+ * up once the failures have lasted as long as the steps did, which at most doubles the delay. They
+ * may also kill whoever uses them, who then counts no failure. So takeovers are counted too. See
  * journal/checkpoints.md.
  */
 public final class Checkpoint {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoint.class);
 
   private static final int MIN_FAILURES = 3;
+
+  /** More than two restarts of all five voters' nodes, one after another. */
+  private static final int MAX_TAKEOVERS = 12;
+
   private static final String BUILD = "/META-INF/maven/coref/coref-distributor/pom.properties";
 
   /** A piece of work. Its result is serializable, or null. */
@@ -59,6 +64,7 @@ public final class Checkpoint {
   private FinishedSteps finished;
 
   private long published;
+  private boolean hasTakenOver;
   private boolean recording;
   private int position;
   private boolean hasFailedStep;
@@ -81,6 +87,22 @@ public final class Checkpoint {
     published = epoch;
     recording = false;
     if (stored().isPresent() && stored().get().published() != epoch) {
+      drop();
+    }
+    if (!hasTakenOver && stored().isPresent()) {
+      countTakeover(stored().get());
+    }
+    hasTakenOver = true;
+  }
+
+  /** It comes before any step is read. */
+  private void countTakeover(CheckpointRef found) throws IOException {
+    if (found.takeovers() < MAX_TAKEOVERS) {
+      record(Optional.of(found.afterTakeover()));
+    } else {
+      LOG.warn(
+          "epoch {}: no distributor gets past the finished steps, so they are taken again",
+          published + 1);
       drop();
     }
   }
@@ -223,7 +245,7 @@ public final class Checkpoint {
     long blob = storage.blobs().write(bytes, published + 1);
     Optional<CheckpointRef> before = stored();
     long worked = workedMillis + before.map(CheckpointRef::workedMillis).orElse(0L);
-    record(Optional.of(new CheckpointRef(published, blob, Hashes.of(bytes), worked, 0, 0)));
+    record(Optional.of(new CheckpointRef(published, blob, Hashes.of(bytes), worked, 0, 0, 0)));
     if (before.isPresent()) {
       storage.blobs().delete(before.get().blob());
     }

@@ -82,6 +82,21 @@ final class CheckpointTest {
   }
 
   @Test
+  void stepsAtWhichEveryDistributorDiesAreGivenUp() throws IOException {
+    for (String next : List.of("c", "d")) {
+      for (int death = 0; death < 12; death++) {
+        takeOver(0);
+      }
+      List<String> steps = List.of("a", "b", "c", "d").subList(0, next.equals("c") ? 3 : 4);
+      assertThat(take(steps.toArray(String[]::new))).containsExactly(next);
+    }
+    for (int death = 0; death < 13; death++) {
+      takeOver(0);
+    }
+    assertThat(take("a", "b")).containsExactly("a", "b");
+  }
+
+  @Test
   void twoFailuresAreTooFewHoweverLongTheyTake() throws IOException {
     failAfter(100);
     failAfter(100);

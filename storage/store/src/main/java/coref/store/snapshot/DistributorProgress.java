@@ -87,14 +87,26 @@ public interface DistributorProgress {
    * @param workedMillis how long the steps took
    * @param failures of attempts since the last step was finished
    * @param failedMillis for how long those have gone on
+   * @param takeovers the distributors in a row that have neither finished a step nor met a failure
    */
   record CheckpointRef(
-      long published, long blob, long hash, long workedMillis, int failures, long failedMillis) {
+      long published,
+      long blob,
+      long hash,
+      long workedMillis,
+      int failures,
+      long failedMillis,
+      int takeovers) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     public CheckpointRef afterFailure(long millis) {
       return new CheckpointRef(
-          published, blob, hash, workedMillis, failures + 1, failedMillis + millis);
+          published, blob, hash, workedMillis, failures + 1, failedMillis + millis, 0);
+    }
+
+    public CheckpointRef afterTakeover() {
+      return new CheckpointRef(
+          published, blob, hash, workedMillis, failures, failedMillis, takeovers + 1);
     }
 
     public byte[] toBytes() throws IOException {
