@@ -88,6 +88,24 @@ class SegmentFaultsTest {
         .isInstanceOf(BlobStore.UnreadableBlobException.class);
   }
 
+  @Test
+  void oneCopyIsEnoughForARebuildButNotForTheEpochThatTakesItsPlace() throws Exception {
+    start(600, "a", "b", "c");
+    blobs.writeDerivedOnce(epoch).close();
+    long blob =
+        retry(() -> blobs.putSegment(contents, checksum, epoch, 0, TableFamily.DIRECTORY, 0))
+            .blob();
+    Segment fresh = new Segment(TableFamily.DIRECTORY, blob, Files.size(contents), checksum, 0, 1);
+    Segment old = new Segment(TableFamily.DIRECTORY, LedgerIds.blob(epoch - 1, 1), 1, 0, 0, 1);
+    await("a copy", () -> !filesOn(2).isEmpty());
+    emptyDisks(0, 1);
+
+    checkBeforePublishing(fresh);
+    assertThat(zonesOf(fresh)).containsExactly("c");
+    checkBeforePublishing(old, fresh);
+    assertThat(zonesOf(fresh)).containsExactly("a", "b", "c");
+  }
+
   /** As when writers avoid a node that was slow, and has stayed a member. */
   @Test
   void aSegmentThatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAScrub() throws Exception {
@@ -131,8 +149,8 @@ class SegmentFaultsTest {
         retry(() -> blobs.putSegment(contents, checksum, epoch, 0, TableFamily.RECORD, 0)).blob());
   }
 
-  private void checkBeforePublishing(Segment segment) throws Exception {
-    fixture.replicaLeader.beforePublishing(snapshotOf(segment));
+  private void checkBeforePublishing(Segment... stack) throws Exception {
+    fixture.replicaLeader.beforePublishing(snapshotOf(stack));
   }
 
   /** The writer's plan has only the first three nodes. */
@@ -156,8 +174,8 @@ class SegmentFaultsTest {
     return new Segment(TableFamily.RECORD, id, Files.size(contents), checksum, 0, 1);
   }
 
-  private Manifest snapshotOf(Segment segment) {
-    List<List<Segment>> stacks = List.of(List.of(segment), List.of());
+  private Manifest snapshotOf(Segment... stack) {
+    List<List<Segment>> stacks = List.of(List.of(stack), List.of());
     return new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
   }
 

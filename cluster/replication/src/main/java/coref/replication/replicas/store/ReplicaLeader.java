@@ -10,6 +10,7 @@ import coref.coordination.placement.FormerLayout;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
+import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.coordinator.ReplicaCoordinator;
@@ -17,6 +18,7 @@ import coref.replication.replicas.coordinator.ReplicaMetadata;
 import coref.replication.replicas.coordinator.TermHistory;
 import coref.replication.replicas.transfer.UnpublishedCopies;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.TableFamily;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -133,9 +135,21 @@ public final class ReplicaLeader {
     new UnpublishedCopies(
             store.client().network(),
             store.self(),
-            next.epoch() == epochWrittenOnce ? plan.with(plan.derived().writtenOnce()) : plan)
+            isWrittenOnce(next) ? plan.with(plan.derived().writtenOnce()) : plan)
         .complete(
             next.segments(), coordinator.published(), Duration.ofMillis(next.report().millis()));
+  }
+
+  /**
+   * If that rebuild was abandoned, an ordinary epoch has its number. Only a rebuild keeps no
+   * derived file of the published snapshot.
+   */
+  private boolean isWrittenOnce(Manifest next) {
+    return next.epoch() == epochWrittenOnce
+        && next.segments().stream()
+            .flatMap(List::stream)
+            .filter(segment -> segment.family() != TableFamily.RECORD)
+            .allMatch(segment -> BlobFile.isAfter(segment.blob(), next.epoch() - 1));
   }
 
   /** See {@link coref.store.BlobStore#writeDerivedOnce}. */
