@@ -32,8 +32,6 @@ public final class StatusClient {
   private static final EventLoop LOOP = new EventLoop();
   private static final Map<NodeConfig, StatusClient> BY_NODE = new HashMap<>();
 
-  private static volatile boolean inVoter;
-
   private final NodeConfig self;
   private final RpcClient client;
   private final RpcClient voterClient;
@@ -48,20 +46,8 @@ public final class StatusClient {
     registerClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_REGISTER_IDLE);
   }
 
-  /**
-   * Declares this process a voter. It then calls other voters at {@link NodePort#VOTER_PEERS}, and
-   * so never queues behind the rest of the cluster.
-   */
-  public static void runInVoter() {
-    inVoter = true;
-  }
-
-  public static boolean isInVoter() {
-    return inVoter;
-  }
-
   private static PeerAddress peer(NodeAddress node, NodePort port) {
-    boolean betweenVoters = inVoter && port == NodePort.VOTER_STATUS;
+    boolean betweenVoters = ProcessRole.VOTER.isOwn() && port == NodePort.VOTER_STATUS;
     return new PeerAddress(node.host(), node.port(betweenVoters ? NodePort.VOTER_PEERS : port));
   }
 

@@ -1,24 +1,18 @@
 package coref.coordination.process;
 
 import coref.common.DeadlockCheck;
+import coref.rpc.ProcessRole;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 
 /** Runs a {@link ChildSpec}'s main class, until the supervisor is gone or hangs. */
 public final class ChildMain {
-  private static volatile boolean supervised;
-
   private ChildMain() {}
-
-  /** Whether a supervisor has started this process. */
-  public static boolean isSupervised() {
-    return supervised;
-  }
 
   /** The arguments are the main class and the node's folder. */
   public static void main(String[] args) {
-    supervised = true;
+    ProcessRole.CHILD.assume();
     Thread watchdog = new Thread(ChildMain::haltWithSupervisor, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.rpc.StatusClient;
+import coref.rpc.ProcessRole;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ final class ServingVoterProvider implements HostProvider {
     List<NodeAddress> voters = candidates();
     BlockingQueue<NodeAddress> serving = new LinkedBlockingQueue<>();
     long version = ensemble.version();
-    long pause = StatusClient.isInVoter() ? 0 : PAUSE_MILLIS * (node.timeoutFactor() - 1);
+    long pause = ProcessRole.VOTER.isOwn() ? 0 : PAUSE_MILLIS * (node.timeoutFactor() - 1);
     try {
       long most = maxDelay(pause, connectedBefore, awaitsSession ? tried.size() : 0);
       awaitsSession = false;

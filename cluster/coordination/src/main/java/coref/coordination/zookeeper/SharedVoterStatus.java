@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.coordination.process.ChildMain;
+import coref.rpc.ProcessRole;
 import coref.rpc.RpcMethod;
 import coref.rpc.RpcServer.RpcHandler;
 import coref.rpc.StatusClient;
 import coref.rpc.StatusServer;
+import coref.rpc.VoterBackOff;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class SharedVoterStatus {
 
   /** Never fails. Completes on an event loop, so what depends on it must not block. */
   public CompletableFuture<Optional<VoterStatus>> ask(NodeAddress voter) {
-    if (!ChildMain.isSupervised() || StatusClient.isInVoter()) {
+    if (!ProcessRole.CHILD.isOwn()) {
       return askVoter(voter);
     }
     CompletableFuture<Optional<VoterStatus>> relayed =

@@ -14,6 +14,7 @@ import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperSecurity;
+import coref.rpc.ProcessRole;
 import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import coref.rpc.StatusServer;
@@ -103,7 +104,7 @@ public final class VoterMain {
 
   public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    StatusClient.runInVoter();
+    ProcessRole.VOTER.assume();
     PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
     ZooKeeperSecurity.installForVoter(node);
     // The peer reads this when it is made, which is before the settings are.

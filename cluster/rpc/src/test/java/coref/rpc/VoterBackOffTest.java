@@ -1,4 +1,4 @@
-package coref.coordination.zookeeper;
+package coref.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

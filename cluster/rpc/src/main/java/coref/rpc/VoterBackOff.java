@@ -1,8 +1,7 @@
-package coref.coordination.zookeeper;
+package coref.rpc;
 
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
-import coref.rpc.StatusClient;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +25,7 @@ public final class VoterBackOff {
   private final Map<NodeAddress, Pause> pauses = new HashMap<>();
 
   public VoterBackOff(NodeConfig node) {
-    this(StatusClient.isInVoter() ? 1 : node.timeoutFactor(), System::nanoTime);
+    this(ProcessRole.VOTER.isOwn() ? 1 : node.timeoutFactor(), System::nanoTime);
   }
 
   VoterBackOff(int timeoutFactor, LongSupplier nanoClock) {
