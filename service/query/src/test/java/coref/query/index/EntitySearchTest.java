@@ -144,19 +144,22 @@ class EntitySearchTest {
       assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
       // Sounds and pairs of ends are filed apart, and so cost shards of their own.
       Set<Integer> ofSounds = new HashSet<>();
+      Set<Integer> ofEnds = new HashSet<>();
       for (Mention.Type type : Mention.Type.values()) {
         for (NameIndexKey anchor :
             NameAnchors.toSearch(SearchName.of(typo, type), corpus.workers.sharding())) {
           if (anchor.isSound() || anchor.isPairOfEnds()) {
-            ofSounds.add(corpus.workers.sharding().shardOf(anchor.key(0, 0)));
+            (anchor.isSound() ? ofSounds : ofEnds)
+                .add(corpus.workers.sharding().shardOf(anchor.key(0, 0)));
           }
         }
       }
+      assertThat(ofEnds).as(typo).hasSizeLessThanOrEqualTo(12);
       assertThat(corpus.shardsAsked)
           .as(typo)
-          .hasSizeLessThanOrEqualTo(24)
-          .filteredOn(shard -> !ofSounds.contains(shard))
-          .hasSizeLessThanOrEqualTo(12);
+          .hasSizeLessThanOrEqualTo(20)
+          .filteredOn(shard -> !ofSounds.contains(shard) && !ofEnds.contains(shard))
+          .hasSizeLessThanOrEqualTo(11);
     }
   }
 
@@ -846,7 +849,16 @@ class EntitySearchTest {
         .hasSize(10)
         .allMatch(it -> entities(0, 11).contains(EntityIds.parse(it.hit().entity().id())));
     assertThat(page.totalIsExact()).isFalse();
-    assertThat(corpus.requests).isLessThan(40);
+    int forOnePage = corpus.requests;
+    assertThat(forOnePage).isLessThan(40);
+
+    corpus.requests = 0;
+    SearchRequest all =
+        new SearchRequest("Maria Okafor", PERSON, Map.of("city", "Leeds"), 10, true);
+    assertThat(reader.search(all, null).join().totalIsExact()).isTrue();
+    assertThat(forOnePage)
+        .as("beside a search that reads all lists")
+        .isLessThan(corpus.requests / 7);
   }
 
   @Test

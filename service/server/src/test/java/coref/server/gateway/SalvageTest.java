@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import coref.client.CorefClient;
 import coref.client.IngestClient;
 import coref.client.backup.BackupOrdersClient;
 import coref.client.backup.RestoreClient;
@@ -696,10 +697,17 @@ class SalvageTest {
     }
   }
 
-  @Test
-  void anErasureOfWhichNoProofIsLeftKeepsItsMentionOutAndIsListed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureOfWhichNoProofIsLeftKeepsItsMentionOutAndIsListed(boolean isSentByNewCommand)
+      throws Exception {
     String erased = idsOnShard(1).get(0);
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    JsonNode body = fixture.get("/v1/mentions/" + erased).json().path("mention");
+    String unserved =
+        "/v1/snapshots/latest/unserved?kind=withdrawn&text="
+            + CorefClient.encode(body.path("name").asText());
+    String quoted = '"' + erased + '"';
     first = newest;
     fixture.client().erase(erased);
     fixture.resolve(people("m", 1, 3));
@@ -716,9 +724,24 @@ class SalvageTest {
     assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(404);
     assertThat(assignment()).hasSize(before.size() - 1);
 
+    fixture.resolve(everything());
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(404);
+    assertThat(fixture.client().lines(unserved)).anyMatch(line -> line.contains(quoted));
+    if (isSentByNewCommand) {
+      long ticket = fixture.client().post("/v1/loads", "").path("load").asLong();
+      fixture.client().post("/v1/mentions?ticket=" + ticket, body.toString());
+      fixture.resolve(everything());
+      assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(200);
+    }
+
     fixture.client().erase(erased);
     fixture.resolve(everything());
     assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(fixture.client().lines(unserved)).noneMatch(line -> line.contains(quoted));
+    assertThat(fixture.get("/v1/status").json().path("erasures_pending").asLong()).isPositive();
+    fixture.client().post("/v1/purge", "");
+    GatewayFixture.await(
+        () -> fixture.get("/v1/status").json().path("erasures_pending").asLong() == 0);
   }
 
   private void loseTheTrail() throws Exception {

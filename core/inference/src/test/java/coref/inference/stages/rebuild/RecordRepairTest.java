@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordRepairTest {
@@ -40,8 +41,9 @@ final class RecordRepairTest {
 
   /** Either may be out of date: the assignment of the one, or the quarantine of the other. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void aQuarantinedMentionThatIsNoLongerAloneIsMarkedToLeave(int damagedShard) {
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aQuarantinedMentionThatIsNoLongerAloneIsMarkedToLeave(
+      int damagedShard, boolean allEntitiesSurvive) {
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       workers.run(
           (shard, exchange, counters) -> {
@@ -58,10 +60,20 @@ final class RecordRepairTest {
               shard.put(
                   InferenceTables.QUARANTINE, handle, new QuarantineEntry(0, "a bug").toRow());
             }
+            if (allEntitiesSurvive && shard.sharding().shardOf(7) == shard.index()) {
+              ByteWriter row = new ByteWriter();
+              new EntityMembers(new long[] {0, shard.sharding().firstKey(1)}, List.of())
+                  .writeTo(row);
+              shard.put(InferenceTables.of(0).entities(), 7, row.toBytes());
+            }
           });
 
       new RecordRepair(ResolutionState.EMPTY, 1, Set.of(damagedShard), Map.of())
-          .run(workers, NO_ERASURES, List.of(), Map.of());
+          .run(
+              workers,
+              new ErasureRepair(Set.of(), Set.of(), allEntitiesSurvive, false),
+              List.of(),
+              Map.of());
 
       workers.run(
           (shard, exchange, counters) -> {
