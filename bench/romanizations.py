@@ -34,7 +34,7 @@ ARABIC = {
     "Dutch": f"sh:sj kh:ch j:dzj q:k ou:oe u:oe ee:ie {GLIDE}:j",
 }
 
-# The manual promises none of these, and nothing was tuned to them.
+# Of these, the rules of the search know only Hungarian and Romanian.
 HELD_OUT = {
     "Czech": f"shch:šč zh:ž sh:š kh:ch ch:č ts:c ks(?!h):x {GLIDE}:j",
     "Finnish": f"shch:štš zh:ž sh:š kh:h ch:tš iy$:i (?<=[ae])y$:i {GLIDE}:j",

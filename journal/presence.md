@@ -44,7 +44,7 @@ A withdrawal without a revision has to reach what its id had when the ticket was
 
 On three nodes of a busy machine, a request of one correction took 51 ms in the median, against 38 ms for one of a new mention (300 of each, alternately).
 
-The lowest such number of the highest revision stays, so a retry cannot make a revision younger. What is left is the first body of an id that was withdrawn before it existed: `late-withdrawal-takes-a-first-body`. It can be mended at the price of the fifth row.
+The lowest such number of the highest revision stays, so a retry cannot make a revision younger. What is left is the first body of an id that was withdrawn before it existed: on a cluster, `late-withdrawal-takes-a-clusters-first-body`. It can be mended at the price of the fifth row.
 
 ## No fix
 

@@ -32,14 +32,23 @@ The source used to be listed after all files were read, so whatever a feed had a
 | Each part judges for itself | Each would read all files and list the whole source |
 | The parts share the snapshot, and send at once | After a refusal their rows would be stored, and would disarm the guard for the next run |
 
-**What is left:** the snapshot is the first that holds all that was acknowledged before the command. Its cut comes when the running epoch has ended, and what arrives until then is withdrawn too (`busy-replace-withdraws-what-a-feed-adds`). We weighed these on paper:
+## Marking the log
+
+The snapshot is the first that holds all that was acknowledged before the command. Its cut comes when the running epoch has ended, and what arrived until then was withdrawn too (`busy-replace-withdraws-what-a-feed-adds`). We weighed these on paper:
 
 | option | |
 | --- | --- |
 | Keep whatever came after the last snapshot | Rows that were acknowledged before the command would outlast it |
 | End the next cut at the sealed streams | A cut has to hold all that was acknowledged before it |
 | Read the ids from the later streams | They are trimmed at the publication, and one gateway might have to read a whole day |
-| Let each stream carry the last ticket from when it was opened | The fence seals all streams, so that is exact, and costs no request anything. Admission would keep the number as it does a correction's. It is the one to build, and would also mend `late-withdrawal-takes-a-first-body` if each withdrawal's ticket sealed the streams |
+| Let each stream carry the last ticket from when it was opened | Exact, since the fence seals all streams. But every `coref ingest` draws a ticket, so nearly every row would grow |
+| **Let each stream carry the last *mark*** | Built |
+
+After its fence, a replacement draws a second ticket, raises the log's mark to it, and seals all streams. A stream reads the mark beside the creation of its ledger, and its bodies note it as `afterTicket`. The listing leaves out the bodies that note the mark or more. The replacement's own ticket would not do, since an overtaken replacement may store rows between that and the fence. Parts pass the mark on with the planned epoch. `coref serve` needs no mark, since its gateway reads the last ticket from memory.
+
+**Costs.** A cluster on which nothing was ever replaced pays one read of ZooKeeper for each stream. After the first replacement its appenders decode and encode each mention once more, and a row is 2 to 4 bytes longer. In `coref serve` rows are that much longer once any ticket is drawn. A plain repeat whose note differs takes admission's slower path, as a repeat by `coref ingest` always has.
+
+**We had hoped that this would end the round to the voters for corrections,** and mend a late withdrawal on a cluster. It does neither. Each ticket would have to mark the log, since nothing tells which are for withdrawals. A day's clients on 2,000 nodes would then seal each other's streams 2,000 times, and so would each window of a topic. Checking the ticket counter in the commit of a stream's position is exact too, and abandons the stream just as often. Waiting for the counter before each append is the round trip that plain requests are spared.
 
 ## A late request of a killed replacement
 

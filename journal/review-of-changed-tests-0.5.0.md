@@ -17,6 +17,8 @@ No fault test has had its limits, timing or seed eased, and none was disabled or
 | `QueuedExpansionsTest.withinTwoMinutes...`, now `withinHalfAMinuteAndWholly...` | It is stricter on the delay. But the old one also bounded the share of the queue that one epoch takes under a feed (600 to 1,150). The new rule takes all of it, so this test no longer bounds how long the feed's mentions wait for it | Add a test with a queue many times a pass's size, which bounds that wait or that epoch's work |
 | `RecordRepairTest` | Its shared `NO_ERASURES` now says that not all entities survive, so the old tests take another branch. That fits what they model, and a new test pins the other branch. No test has a quarantined mention on that branch now | Run `aQuarantinedMentionThatIsNoLongerAloneIsMarkedToLeave` for both values |
 
+Five have since been made strict as this table asks: the test of `SalvageTest`, both of `EntitySearchTest`, the case `salvage-renumbers-a-filing` and `RecordRepairTest`. The first sees the purge only by the count of pending erasures. The shares of `work-counts.txt`, the checker's fault for the loan, and the bound on a large queue are still missing.
+
 ## Changed with the rule, and as strict
 
 | test | verdict |

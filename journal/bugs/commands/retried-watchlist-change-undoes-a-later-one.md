@@ -1,4 +1,4 @@
-# A retried change of a watchlist undoes a later one
+# A retried change of a watchlist undid a later one
 
 **Found by** the tester of clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The retry gets a 409 from its own first try, and the clients then apply the change again.
 
-**Fix.** **Open.** A client cannot tell its own change from another. The stored lists have to remember their last changes, so that a repeat gets a 200.
+**Fix.** The rule of [a retried draw](../tables/retried-draw-lets-the-earlier-load-win.md). A user's lists keep the idempotency keys of their last 64 changes, in 512 bytes at most, and a retry of one gets a 200. A try that is further behind gets a 409 without a version, so that no client makes the change again.
 
-**Test.** The case of this name is expected to fail.
+**Test.** The case of this name, and `WatchlistsTest`.

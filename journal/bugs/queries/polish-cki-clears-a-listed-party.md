@@ -8,6 +8,4 @@
 
 **Fix.** A word with "ck" is also compared with those letters apart, and so is one with "sch", "sh", "zh" or "th" if the other word has "kh". The nearer reading counts. Dropping the rule for "ck" would have made Jack less like Jak. Such pairs of words are aligned twice, and the index is as before.
 
-**Still open.** Hungarian and Romanian spellings, and some respelled surnames beside an initial: the case `rarer-respelling-clears-a-listed-party` is expected to fail.
-
 **Test.** The case `polish-cki-clears-a-listed-party`, and `SimilarNamesTest`.
