@@ -43,6 +43,23 @@ public record ValueOccurrence(
     this(value, entityHint, expectedEntities, false);
   }
 
+  /** A mention, read once for all of its values. The weights are null if the model is. */
+  private record Read(MentionReading reading, Features features, Weights weights) {
+    static Read of(Mention mention, Model model) {
+      MentionReading reading = new MentionReading(mention);
+      FeatureReader reader = model == null ? FeatureReader.USUAL : model.reader();
+      int source = reader.sources().of(reading);
+      return new Read(
+          reading,
+          Features.withoutFields(reading, reader.rules(mention.type(), source)),
+          model == null ? null : model.weights(mention.type(), source));
+    }
+
+    boolean person() {
+      return reading.mention().type() == Mention.Type.PERSON;
+    }
+  }
+
   /** The use of its identifier, if it has one, whether or not a model lists that as common. */
   public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
     MentionReading reading = new MentionReading(mention);
@@ -73,16 +90,17 @@ public record ValueOccurrence(
    * of any.
    */
   public static List<ValueOccurrence> ofContacts(Mention mention, Model model) {
-    MentionReading reading = new MentionReading(mention);
-    List<TokenizedField> contacts = Features.contacts(reading);
+    return ofContacts(Read.of(mention, model), model);
+  }
+
+  private static List<ValueOccurrence> ofContacts(Read mention, Model model) {
+    List<TokenizedField> contacts = Features.contacts(mention.reading);
     if (contacts.isEmpty()) {
       return List.of();
     }
-    FeatureReader reader = model == null ? FeatureReader.USUAL : model.reader();
-    int source = reader.sources().of(reading);
-    Features features = Features.withoutFields(reading, reader.rules(mention.type(), source));
-    boolean person = mention.type() == Mention.Type.PERSON;
-    Weights weights = model == null ? null : model.weights(mention.type(), source);
+    Features features = mention.features;
+    boolean person = mention.person();
+    Weights weights = mention.weights;
     String code =
         model == null ? features.birthDate() : code(features, model.commonValues(), weights);
     long bearer = code == null ? soundOf(features.name(), person) : Hashes.of(code);
@@ -129,8 +147,9 @@ public record ValueOccurrence(
 
   /** The uses of all its values that are watched. The model may be null. */
   public static List<ValueOccurrence> all(Mention mention, Model model) {
-    List<ValueOccurrence> uses = new ArrayList<>(of(mention, model));
-    uses.addAll(ofContacts(mention, model));
+    Read read = Read.of(mention, model);
+    List<ValueOccurrence> uses = new ArrayList<>(of(read, model));
+    uses.addAll(ofContacts(read, model));
     return uses;
   }
 
@@ -139,14 +158,15 @@ public record ValueOccurrence(
    * that of the identifier.
    */
   public static List<ValueOccurrence> of(Mention mention, Model model) {
+    return of(Read.of(mention, model), model);
+  }
+
+  private static List<ValueOccurrence> of(Read mention, Model model) {
+    Features features = mention.features;
+    boolean person = mention.person();
     if (model == null) {
-      return ofIdentifier(mention, FeatureReader.USUAL);
+      return ofIdentifier(features, person);
     }
-    MentionReading reading = new MentionReading(mention);
-    int source = model.sources().of(reading);
-    Features features =
-        Features.withoutFields(reading, model.reader().rules(mention.type(), source));
-    boolean person = mention.type() == Mention.Type.PERSON;
     CommonValues common = model.commonValues();
     List<ValueOccurrence> uses = new ArrayList<>(2);
     boolean identified =
@@ -154,13 +174,13 @@ public record ValueOccurrence(
     if (identified) {
       uses.addAll(ofIdentifier(features, person));
     }
-    Weights weights = model.weights(mention.type(), source);
+    Weights weights = mention.weights;
     String code = code(features, common, weights);
     long hint =
         code != null
             ? Hashes.of(code)
             : CommonValues.mayBeRole(features, person) && !features.name().isMissing()
-                ? ContactPoint.of(reading)
+                ? ContactPoint.of(mention.reading)
                 : ContactPoint.NONE;
     if (hint != ContactPoint.NONE) {
       WeightedValue fitted = ValueWeighting.of(SingleValuedField.NAME, features, weights);
