@@ -139,16 +139,14 @@ public final class ByteReader {
   /** Fills an array of zeros with what {@link ByteWriter#fixed} wrote. */
   public void fixeds(long[] values, int width) {
     int at = take(width * values.length);
-    if (position + Long.BYTES <= buffer.length) {
-      long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
-      for (int i = 0; i < values.length; i++, at += width) {
-        values[i] = (long) ByteWriter.LONG.get(buffer, at) & mask;
-      }
-      return;
+    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
+    int i = 0;
+    for (; i < values.length && at + Long.BYTES <= buffer.length; i++, at += width) {
+      values[i] = (long) ByteWriter.LONG.get(buffer, at) & mask;
     }
-    for (int place = 0; place < width; place++) {
-      for (int i = 0; i < values.length; i++) {
-        values[i] |= (buffer[at + i * width + place] & 0xFFL) << (Byte.SIZE * place);
+    for (; i < values.length; i++) {
+      for (int place = 0; place < width; place++) {
+        values[i] |= (buffer[at++] & 0xFFL) << (Byte.SIZE * place);
       }
     }
   }

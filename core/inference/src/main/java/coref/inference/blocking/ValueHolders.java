@@ -114,9 +114,11 @@ public final class ValueHolders {
     rows.scan(
         tables.holders(),
         (key, row) -> {
-          for (long entry : entriesOf(row)) {
-            if (wanted.test(entry)) {
-              prefixes.add(Sharding.colocatedKey(key, (entry >>> VALUE_BITS) << OMITTED_BITS));
+          for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+            int value = in.fixed24();
+            long holder = in.fixed24();
+            if (wanted.test(value)) {
+              prefixes.add(Sharding.colocatedKey(key, holder << OMITTED_BITS));
             }
           }
           return true;
