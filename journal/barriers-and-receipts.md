@@ -14,6 +14,8 @@ A *barrier* names the history, the last salvage, and an epoch that is certain to
 | the log's cut in the barrier | it grows with the gateways, and a later cut leaves out trimmed streams. It would save one epoch only while others keep sending |
 | `history` in each acknowledgement, for the clients to compare | the rule would stay in every client, and a repeated run has no acknowledgement |
 
+Since then a barrier [notes the cut after all](sending-a-day.md#waiting), if that is short.
+
 A gateway remembers that an epoch lacks some of the log, so waiting clients make it read the streams about once an epoch.
 
 ## Conflicts

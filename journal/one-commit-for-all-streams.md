@@ -52,4 +52,4 @@ Beginning and ending a stream still takes five transactions, for each 32 MB or e
 
 So ingest pays about 30 ms. At twice those rates the cores were full, and slow writes made large groups by themselves: 60 transactions a second before, and 48 after, in one run.
 With 4,000 shards, a feed of 100 mentions and 2,000 unlogged queries a second, the busiest ten seconds had 15 a second, and none of 230,930 queries failed.
-Hundreds of gateways were only simulated: 1,000 busy streams share under 45 transactions a second.
+Hundreds of gateways were only simulated: 1,000 busy streams share under 45 transactions a second. That simulation left out the reading back, with which [500 streams overran the timeout](sending-a-day.md#among-500-nodes).
