@@ -8,7 +8,7 @@ On nine real nodes whose clients began within 6 s of each other, the trace of on
 
 Now a further stage reads only what has come since (`ReadLateMentionsStage`). It hands the first stage's mail on, within each shard, so admission still ranks all bodies of an id together. `LateRequestTest` finds the same rows as after one reading. It also caught that decisions lost their order, so they now carry the number of their reading. A successor is told each cut, and so repeats no task. A burst that outgrows a day still begins the epoch again.
 
-The gain is one reading of the day, 2 to 9 s on the real nodes, on a day that has a late request. It costs a new view and a copy of about 200 bytes a mention.
+The gain is one reading of the day, 2 to 9 s on the real nodes, on a day that has a late request. It costs a new view and a copy of about 200 bytes a mention. Since then [a day is read in parts](the-idle-core.md) as a rule.
 
 | not built | why |
 | --- | --- |

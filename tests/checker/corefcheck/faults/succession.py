@@ -109,7 +109,8 @@ MOMENTS = {"mid-day": await_mid_day, "last-stage": _await_first_files, "after-la
 def _day_in(injector: Injector, log: str) -> tuple[int | None, str]:
     """The last epoch that has taken up much of a day, and what was logged since."""
     least = injector.cluster.shards * injector.cluster.backlog // 8
-    days = [found for found in re.finditer(r"epoch (\d+): taking up (\d+)", log) if int(found[2]) >= least]
+    cuts = re.finditer(r"epoch (\d+): taking up (\d+) mentions\n", log)  # Not those "so far", while a day arrives.
+    days = [found for found in cuts if int(found[2]) >= least]
     return (int(days[-1][1]), log[days[-1].end() :]) if days else (None, "")
 
 

@@ -98,7 +98,11 @@ final class EpochStarter {
 
   private void takeUp(Manifest base, Cut cut) {
     backlog.accept(cut.mentionsSince(base.cut()));
-    LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, cut.mentionsSince(base.cut()));
+    LOG.info(
+        "epoch {}: taking up {} mentions{}",
+        base.epoch() + 1,
+        cut.mentionsSince(base.cut()),
+        debouncer.isEarly() ? " so far" : "");
   }
 
   static Waiting waiting(Manifest base, Cut cut) {
