@@ -192,7 +192,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
           hasHadWorkers = true;
           Set<PeerAddress> awaited = awaitedHolders(live, usable);
           if (awaited.isEmpty()
-              || canContinueWith(usable)
+              || canGoOnWith(usable, live.size())
               || scheduler.since(began).compareTo(HOLDER_WAIT) > 0) {
             overdue.addAll(awaited);
             return withoutFlapping(usable);
@@ -206,11 +206,13 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   /**
-   * Whether there is a predecessor's attempt, and every shard has one of these with its files. The
-   * missing workers were then at work a moment ago, so they are cut off rather than starting.
+   * Whether every shard has one of these with its files, and the missing workers are likelier lost
+   * than starting: they are few, or were at work for a predecessor a moment ago.
    */
-  private boolean canContinueWith(Map<PeerAddress, String> usable) {
-    return predecessor.hasAttempt()
+  private boolean canGoOnWith(Map<PeerAddress, String> usable, int live) {
+    boolean fewAreLost =
+        2 * usable.size() > live && !registry.drops.suspectsWorkOfExhaustingMemory();
+    return (fewAreLost || predecessor.hasAttempt())
         && nodesWithFiles(byName(usable), placement.get()).stream().noneMatch(List::isEmpty);
   }
 

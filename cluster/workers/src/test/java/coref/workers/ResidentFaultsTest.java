@@ -16,6 +16,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.replication.replicas.ReplicaPlan;
 import coref.rpc.RpcMethod;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -33,6 +34,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -263,6 +265,21 @@ class ResidentFaultsTest {
     assertThat(cluster.network.now().minus(elected)).isLessThan(Duration.ofMillis(2700));
     assertThat(cluster.tasksRun() - tasks).isEqualTo(4 * 2);
     assertThat(nodesIn(attempt)).isEqualTo(196);
+  }
+
+  @Test
+  void noEpochWaitsForTheTwoServersOfAShardWhoseThirdOwnerIsUp() {
+    start(8);
+    List<NodeAddress> third = List.of(new NodeAddress("n5", 7000));
+    cluster.plan = new ReplicaPlan(1, List.of(), Collections.nCopies(16, third), false);
+    underWay().close();
+    node(0).process.kill();
+    node(1).process.kill();
+    cluster.network.pass(ofSeconds(2));
+    Duration began = cluster.network.now();
+
+    assertThat(nodesIn(underWay())).isEqualTo(6);
+    assertThat(cluster.network.now().minus(began)).isLessThan(ofSeconds(1));
   }
 
   @Test
