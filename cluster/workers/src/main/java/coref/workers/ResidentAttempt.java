@@ -314,6 +314,7 @@ final class ResidentAttempt implements EpochWorkers {
     stragglers.onMove();
     registry.drops.onSlow(node);
     registry.speeds.recordStarved(registry.nameOf(node));
+    var unused = registry.probe(node); // It then notes that for a successor.
     remove(List.of(node), /* away= */ false);
   }
 

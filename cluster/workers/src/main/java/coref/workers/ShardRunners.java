@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.workers.protocol.View;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +48,9 @@ final class ShardRunners {
 
   /** The holders that take part only once a shard has no other. */
   private final Set<PeerAddress> standbys = new HashSet<>();
+
+  /** Those of them that a predecessor has left out, perhaps as far slower than is known. */
+  private final Set<PeerAddress> leftOutBefore = new HashSet<>();
 
   /** The shards whose runners have yet to be told of them. */
   final BitSet moved = new BitSet();
@@ -127,7 +131,10 @@ final class ShardRunners {
   }
 
   private double costOf(PeerAddress node) {
-    return slowness.applyAsDouble(node) * (loads.containsKey(node) ? 1 : STANDBY_FACTOR);
+    double least = leftOutBefore.contains(node) ? WorkerRegistry.MIN_SLOWNESS_IF_UNWELL : 0;
+    return loads.containsKey(node)
+        ? slowness.applyAsDouble(node)
+        : STANDBY_FACTOR * Math.max(least, slowness.applyAsDouble(node));
   }
 
   private int loadOf(PeerAddress node) {
@@ -154,16 +161,25 @@ final class ShardRunners {
     moved.set(shard);
   }
 
-  /** Gives each shard to its runner in an earlier distributor's view, if that one is present. */
+  /**
+   * Gives each shard to its runner in an earlier distributor's view, if that one is present. The
+   * nodes that it had left out only stand by.
+   */
   void continueFrom(View former, Collection<PeerAddress> present) {
-    former.nodes.stream().filter(present::contains).forEach(node -> loads.putIfAbsent(node, 0));
+    List<PeerAddress> staying = former.nodes.stream().filter(present::contains).toList();
+    if (staying.isEmpty()) {
+      return;
+    }
+    standbys.addAll(nodes());
+    staying.forEach(standbys::remove);
+    leftOutBefore.addAll(standbys);
+    loads.clear();
+    staying.forEach(node -> loads.put(node, 0));
+    Arrays.fill(runners, null);
     for (int shard = 0; shard < runners.length; shard++) {
       PeerAddress runner = former.nodes.get(former.runner(shard));
       if (loads.containsKey(runner)) {
         assign(shard, runner);
-      } else {
-        loads.merge(runners[shard], -1, Integer::sum);
-        runners[shard] = null;
       }
     }
     replaceLost(SHARE_DONE_AT_TAKEOVER);

@@ -46,7 +46,7 @@ final class WorkerRegistry {
   private static final double MAX_SLOWNESS_ERROR = 0.1;
 
   /** For a node that is cold, stalls or is impaired, which its tasks' times may not show. */
-  private static final double MIN_SLOWNESS_IF_UNWELL = 4;
+  static final double MIN_SLOWNESS_IF_UNWELL = 4;
 
   /**
    * @param since when the distributor first heard of it, without a break

@@ -13,7 +13,9 @@ import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.replication.replicas.ReplicaPlan;
 import coref.rpc.RpcMethod;
+import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.MemoryBoundedWorkers;
 import coref.workers.SimulatedCluster.Node;
@@ -196,6 +198,30 @@ class StragglersTest {
     cluster.distributor.kill();
     engine = cluster.elect();
     assertThat(tasksOfAStage(1)).startsWith(2);
+  }
+
+  @Test
+  void aSuccessorGivesNoShardToANodeThatItsPredecessorHasJustLeftOut() {
+    List<List<NodeAddress>> owners =
+        Collections.nCopies(SHARDS, List.of(new NodeAddress("n6", 7000)));
+    cluster.plan = new ReplicaPlan(1, List.of(), owners, false);
+    Node slow = cluster.nodes.get(1);
+    slow.slowness = 200;
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
+    engine.keepForSuccessor(new EpochInput(0, List.of(Cut.EMPTY), 0, 0, 0));
+    cluster.begin(engine).run(new Scatter(0, 5, 16, true, false));
+    cluster.distributor.kill();
+    cluster.nodes.get(0).process.kill();
+    slow.start(); // As if it had yet to be told how slow it is.
+    slow.tasksBegun = 0;
+
+    engine = cluster.elect();
+    engine.keepForSuccessor(engine.unfinished().orElseThrow());
+    EpochWorkers attempt = cluster.begin(engine);
+    attempt.run(new Scatter(0, 5, 16, true, false));
+
+    assertThat(slow.tasksBegun).isZero();
+    assertThat(attempt.reports().get(0).cores()).isEqualTo(NODES - 2);
   }
 
   @Test
