@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * <p>A shard moves in two steps. The plan changes first, and the new node loads the shard while the
  * old holders go on answering. Only then does it take the place of one of them. Both halves of a
  * split shard start on its nodes, and move from there in the same way.
+ *
+ * <p>Unless a holder is down, the new node is asked to load only once its store has fetched the
+ * files. So they are sent once, and at a pace that gives way to days.
  */
 public final class PlacementController {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
@@ -158,15 +161,17 @@ public final class PlacementController {
    *
    * @param fullNodes those that are full, each with the shards whose files it owns, of so many
    *     shards
+   * @param isFetching whether a node's store has yet to fetch files of its planned shards
    */
-  public synchronized void advance(IntFunction<Map<NodeAddress, Set<Integer>>> fullNodes)
+  public synchronized void advance(
+      IntFunction<Map<NodeAddress, Set<Integer>>> fullNodes, Predicate<NodeAddress> isFetching)
       throws IOException {
     ClusterMembers now = DownServers.asHolders(members.get(), DownServers.read(curator));
     Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
     replan(now, fullNodes);
     finishMoves(live);
     store();
-    beginMoves(live);
+    beginMoves(live, node -> isFetching.test(now.get(node).orElseThrow().address()));
   }
 
   private void replan(ClusterMembers now, IntFunction<Map<NodeAddress, Set<Integer>>> fullNodes)
@@ -247,9 +252,16 @@ public final class PlacementController {
     }
   }
 
-  private void beginMoves(Predicate<String> live) throws IOException {
+  private void beginMoves(Predicate<String> live, Predicate<String> isFetching) throws IOException {
     Map<String, Set<Integer>> joining = current.byNode(Replicas::joining);
     joining.keySet().removeIf(node -> moves.containsKey(node) || !live.test(node));
+    joining.forEach(
+        (node, shards) -> {
+          if (isFetching.test(node)) {
+            shards.removeIf(shard -> current.copies().get(shard).isFullyServed(live));
+          }
+        });
+    joining.values().removeIf(Set::isEmpty);
     if (!joining.isEmpty()) {
       Manifest latest = pointer.latest();
       if (latest.sharding().shards() != current.shards()) {

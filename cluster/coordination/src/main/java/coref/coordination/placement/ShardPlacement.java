@@ -47,6 +47,10 @@ public record ShardPlacement(List<Replicas> copies) {
       return holders.isEmpty() ? List.of() : joining();
     }
 
+    boolean isFullyServed(Predicate<String> live) {
+      return holders.stream().filter(live).count() >= SERVING_REPLICAS;
+    }
+
     /** The planned nodes that have yet to load it. */
     List<String> joining() {
       return planned.stream().filter(node -> !holders.contains(node)).toList();

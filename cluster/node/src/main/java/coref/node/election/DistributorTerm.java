@@ -29,6 +29,7 @@ import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.workers.ResidentEngine;
 import coref.workers.executor.WorkerMain;
@@ -38,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
@@ -162,12 +164,12 @@ final class DistributorTerm {
   private ResignationPolicy takeOver(ClusterStorage storage) throws IOException {
     EpochAttempts inherited = pointer.progress().attempts();
     int failures = inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0;
-    placeShards(storage.readReplicaPlan());
+    placeShards(storage.readReplicaPlan(), /* isFetching= */ any -> true);
     return new ResignationPolicy(retention(node), failures, System::nanoTime);
   }
 
-  private void placeShards(ReplicaPlan plan) throws IOException {
-    placementController.advance(shards -> OwnerPlanner.ownedByFullNodes(plan, shards));
+  private void placeShards(ReplicaPlan plan, Predicate<NodeAddress> isFetching) throws IOException {
+    placementController.advance(shards -> OwnerPlanner.ownedByFullNodes(plan, shards), isFetching);
   }
 
   /** Migrates a cluster that ran epochs on Spark. If it fails, the next term tries again. */
@@ -194,7 +196,9 @@ final class DistributorTerm {
     Map<NodeAddress, Impairment> logged = Map.of();
     while (loop.isAlive() && replicas.isAlive() && !engine.isStopped() && !shouldResign()) {
       try {
-        placeShards(replicas.plan());
+        long perShard = epochs.status().backlog() / placementController.current().shards();
+        replicas.setEpochIsLarge(perShard >= EpochWorkers.MAX_LIGHT_MENTIONS);
+        placeShards(replicas.plan(), it -> replicas.isFetching(it, placementController.planned()));
         leaderZnodes.publish(DistributorStatus.PATH, status().toBytes());
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());

@@ -138,10 +138,19 @@ final class ClusterView {
     return others.isEmpty() ? others : List.of(others.get(shard % others.size()));
   }
 
-  /** Those of so many shards whose files this node keeps, or null while no placement is known. */
+  /**
+   * Those of so many shards that this node keeps loaded, or null while no placement is known. The
+   * distributor says when to load one that it takes over from others.
+   */
   Set<Integer> storedShards(int shards) {
     ShardPlacement placement = placements.current();
-    return placement.shards() == 0 ? null : placement.forShards(shards).shardsStoredOn(self.id());
+    if (placement.shards() == 0) {
+      return null;
+    }
+    ShardPlacement placed = placement.forShards(shards);
+    Set<Integer> stored = placed.shardsStoredOn(self.id());
+    stored.removeIf(shard -> placed.copies().get(shard).fetching().contains(self.id()));
+    return stored;
   }
 
   /** See {@link GrownSize}. */

@@ -12,12 +12,14 @@ import java.util.Optional;
  * @param published an epoch that is known to be published
  * @param earlierTerm how the term ended that the node last reported
  * @param draining whether the node is to leave, and so takes no new files
+ * @param epochIsLarge whether the epoch under way needs the nodes' processors, as a day's does
  */
 public record ReplicaOrders(
     PlanStamp stamp,
     long published,
     TermEnd earlierTerm,
     boolean draining,
+    boolean epochIsLarge,
     Wanted wanted,
     Verdicts verdicts) {
 
@@ -65,7 +67,8 @@ public record ReplicaOrders(
 
   void writeTo(ByteWriter out) {
     stamp.writeTo(out).varint(published).fixed64(earlierTerm.term).signed(earlierTerm.epoch);
-    out.varint(draining ? 1 : 0).signed(wanted.epoch).varint(wanted.purged).fixed64(wanted.digest);
+    out.varint(draining ? 1 : 0).varint(epochIsLarge ? 1 : 0);
+    out.signed(wanted.epoch).varint(wanted.purged).fixed64(wanted.digest);
     out.varint(wanted.shards.isPresent() ? 1 : 0);
     wanted.shards.ifPresent(shards -> WireLists.write(out, shards, shard -> write(shard, out)));
     WireLists.writeIds(out, verdicts.garbage);
@@ -87,6 +90,7 @@ public record ReplicaOrders(
         PlanStamp.read(in),
         in.varint(),
         new TermEnd(in.fixed64(), in.signed()),
+        in.varint() > 0,
         in.varint() > 0,
         new Wanted(
             in.signed(),

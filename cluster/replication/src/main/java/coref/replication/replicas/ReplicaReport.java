@@ -15,6 +15,7 @@ import java.util.List;
  * @param awaitsDiscard whether a purge or a drain waits for files of an unpublished epoch
  * @param spareShards how many more shards it has room for
  * @param withoutRoom wanted files that it lacks, and has no room for
+ * @param fetching whether it lacks a wanted file that it has yet to try for
  */
 public record ReplicaReport(
     long term,
@@ -23,11 +24,12 @@ public record ReplicaReport(
     List<Long> unobtainable,
     boolean awaitsDiscard,
     int spareShards,
-    List<Long> withoutRoom) {
+    List<Long> withoutRoom,
+    boolean fetching) {
 
   /** From a node that has no lists to compare its folder with. */
   public static ReplicaReport empty(long term) {
-    return new ReplicaReport(term, 0, List.of(), List.of(), false, 0, List.of());
+    return new ReplicaReport(term, 0, List.of(), List.of(), false, 0, List.of(), false);
   }
 
   /** Whether it should be given no more shards. Only a report with a digest says so. */
@@ -38,7 +40,7 @@ public record ReplicaReport(
   ByteWriter writeTo(ByteWriter out) {
     WireLists.writeIds(out.fixed64(term).fixed64(digest), strays);
     WireLists.writeIds(out, unobtainable).varint(awaitsDiscard ? 1 : 0);
-    return WireLists.writeIds(out.varint(spareShards), withoutRoom);
+    return WireLists.writeIds(out.varint(spareShards), withoutRoom).varint(fetching ? 1 : 0);
   }
 
   static ReplicaReport read(ByteReader in) {
@@ -49,6 +51,7 @@ public record ReplicaReport(
         WireLists.readIds(in),
         in.varint() > 0,
         in.count(),
-        WireLists.readIds(in));
+        WireLists.readIds(in),
+        in.varint() > 0);
   }
 }

@@ -291,6 +291,62 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void aLargeEpochSlowsTheFilesThatOnlyMoveAndNoRepair() throws IOException {
+    cluster.leader.coordinator.setEpochIsLarge(true);
+    SimulatedNode first = cluster.nodes.get(3);
+    List<SimulatedNode> planned = List.of(first, owners.get(1), owners.get(2));
+    List<Segment> segments = new ArrayList<>(List.of(segment));
+    moveTo(planned);
+    cluster.reconcile(first);
+    assertThat(first.held()).as("before its first rest").contains(file.id());
+
+    moveTo(owners);
+    segments.add(cluster.writeSegment(cluster.leader, 2, 0, 9));
+    segments.add(cluster.writeSegment(cluster.leader, 2, 0, 9));
+    cluster.publish(cluster.leader, segments);
+    long moving = segments.get(1).blob();
+    long repaired = segments.get(2).blob();
+    cluster.allowLosses();
+    Files.delete(owners.get(0).pathOf(repaired));
+    moveTo(planned);
+    cluster.reconcile(first);
+    cluster.round(cluster.leader);
+    assertThat(first.held()).contains(repaired).doesNotContain(moving);
+    assertThat(isFetching(first)).isTrue();
+
+    cluster.now += Duration.ofSeconds(1).toNanos();
+    cluster.reconcile(first);
+    cluster.round(cluster.leader);
+    assertThat(first.held()).contains(moving);
+    assertThat(isFetching(first)).isFalse();
+  }
+
+  @Test
+  void aNodeCountsAsFetchingUntilItHasAnsweredThePlanOrFallsSilent() throws IOException {
+    SimulatedNode taker = cluster.nodes.get(3);
+    assertThat(isFetching(taker)).isFalse();
+
+    cluster.planFor(List.of(taker, owners.get(1), owners.get(2)));
+    assertThat(isFetching(taker)).isTrue();
+
+    taker.reachable = false;
+    cluster.round(cluster.leader);
+    assertThat(isFetching(taker)).isFalse();
+  }
+
+  /** The second round tells the nodes of the former owners, which the first has found. */
+  private void moveTo(List<SimulatedNode> planned) throws IOException {
+    cluster.planFor(planned);
+    cluster.updateCatalogue(cluster.leader);
+    cluster.round(cluster.leader);
+    cluster.round(cluster.leader);
+  }
+
+  private boolean isFetching(SimulatedNode node) {
+    return cluster.leader.coordinator.isFetching(node.address, cluster.leader.plan);
+  }
+
+  @Test
   void anEmptiedNodeHasNotCaughtUpBeforeItHasTheNewestEpoch() throws IOException {
     cluster.publish(
         cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));

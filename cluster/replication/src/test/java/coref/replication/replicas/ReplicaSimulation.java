@@ -146,6 +146,7 @@ final class ReplicaSimulation {
         step(this::anyStep);
       }
       faulty = false;
+      leader.coordinator.setEpochIsLarge(false);
       settle();
       requireExactlyTheOwners();
       goBackInTime();
@@ -186,6 +187,7 @@ final class ReplicaSimulation {
       derived = random.nextInt(3) == 0 ? DerivedCopies.THREE : DerivedCopies.TWO;
       derived = random.nextInt(4) == 0 ? derived.writtenOnce() : derived;
     }
+    leader.coordinator.setEpochIsLarge(faulty && tree.plan.version() % 3 == 0);
     planFor(nodes.stream().limit(plannedNodes).filter(it -> random.nextInt(6) > 0).toList());
     if (random.nextBoolean()) {
       stepsLeft -= NODES;
@@ -618,7 +620,13 @@ final class ReplicaSimulation {
     var anyEnd = new ReplicaOrders.TermEnd(report.term(), Long.MAX_VALUE);
     return node.replica.follow(
         new ReplicaOrders(
-            orders.stamp(), orders.published(), anyEnd, false, orders.wanted(), orders.verdicts()));
+            orders.stamp(),
+            orders.published(),
+            anyEnd,
+            false,
+            false,
+            orders.wanted(),
+            orders.verdicts()));
   }
 
   private <T> T any(List<T> items) {

@@ -89,6 +89,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   private volatile RetainedFiles retained;
   private volatile Optional<FileAssignment> assignment = Optional.empty();
   private volatile long nextUpdateAt;
+  private volatile boolean epochIsLarge;
 
   /**
    * @param term a random number other than 0
@@ -164,6 +165,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
                       ? new ReplicaOrders.TermEnd(term, -1)
                       : history.endOf(last.term()),
                   node.draining(),
+                  epochIsLarge,
                   files
                       .map(it -> it.wantedOn(node.address(), last.digest()))
                       .orElse(ReplicaOrders.Wanted.UNKNOWN),
@@ -336,6 +338,19 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   public boolean mayBeRewriting() {
     RetainedFiles segments = retained;
     return segments == null || segments.isRewriting();
+  }
+
+  /** See {@link ReplicaOrders#epochIsLarge}. */
+  public void setEpochIsLarge(boolean isLarge) {
+    epochIsLarge = isLarge;
+  }
+
+  /** Whether the node answers, and may have yet to fetch files that it owns under this plan. */
+  public boolean isFetching(NodeAddress node, ReplicaPlan plan) {
+    Contact contact = contacts.get(node);
+    return contact == null
+        || (contact.silentSince.isEmpty()
+            && (contact.planVersion != plan.version() || contact.report.fetching()));
   }
 
   /** Whether the node has told this distributor that it is not full. */

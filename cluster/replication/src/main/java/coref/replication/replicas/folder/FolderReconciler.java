@@ -86,7 +86,7 @@ final class FolderReconciler {
     }
     wanted.all().forEach(it -> folder.forgetIfChanged(it.file()));
     scrub(wanted);
-    boolean added = fetcher.verifyOrFetch(wanted, SLICE);
+    boolean added = fetcher.verifyOrFetch(wanted, SLICE, last.epochIsLarge());
     handOver(last.stamp(), last.verdicts().surplus());
     return added;
   }

@@ -243,7 +243,8 @@ public final class LocalReplica implements ReplicaPeer {
         Longs.asList(unobtainable.limit(MAX_REPORTED).toArray()),
         drainWaits || purge.awaitsFileAfter(next.published()),
         capacity.spareShards(withoutRoom.length > 0, wanted),
-        Longs.asList(withoutRoom));
+        Longs.asList(withoutRoom),
+        fetcher.hasFilesToFetch(wanted));
   }
 
   private LongStream unwanted(WantedFiles wanted) throws IOException {

@@ -6,6 +6,7 @@ import coref.replication.replicas.CopyState;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.transfer.ReplicaReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,12 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -51,6 +54,7 @@ final class MissingFileFetcher {
   private final ReplicaFolder folder;
   private final ReplicaNetwork network;
   private final ReplicaReader reader;
+  private final MoveThrottle moves;
   private final Function<BlobFile, Path> cachedCopy;
   private final Map<Long, FailedTry> failed = new ConcurrentHashMap<>();
 
@@ -59,6 +63,7 @@ final class MissingFileFetcher {
     this.folder = folder;
     this.network = network;
     this.reader = new ReplicaReader(network);
+    this.moves = new MoveThrottle(network);
     this.cachedCopy = cachedCopy;
   }
 
@@ -83,11 +88,37 @@ final class MissingFileFetcher {
         .mapToLong(Map.Entry::getKey);
   }
 
-  /** Works for about this long. Returns whether any file has been verified or fetched. */
-  boolean verifyOrFetch(WantedFiles wanted, Duration slice) {
+  /** Whether a wanted file has neither arrived nor failed to. */
+  boolean hasFilesToFetch(WantedFiles wanted) {
+    return wanted.all().stream().anyMatch(it -> isAbsent(it) && !failed.containsKey(it.id()));
+  }
+
+  private boolean isAbsent(WantedFiles.WantedFile file) {
+    return !folder.isVerified(file.id()) && !folder.holds(file.id());
+  }
+
+  /**
+   * Works for about this long. Returns whether any file has been verified or fetched at full speed.
+   *
+   * @param epochIsLarge whether files that are only moving have to give way
+   */
+  boolean verifyOrFetch(WantedFiles wanted, Duration slice, boolean epochIsLarge)
+      throws InterruptedIOException {
     failed.keySet().removeIf(id -> !wanted.contains(id) || folder.isVerified(id));
+    List<WantedFiles.WantedFile> due = dueAt(network.now(), wanted);
+    Set<Long> moving =
+        epochIsLarge ? moves.onlyMoving(due.stream().filter(this::isAbsent).toList()) : Set.of();
+    Map<Boolean, List<WantedFiles.WantedFile>> byMoving =
+        due.stream().collect(Collectors.partitioningBy(it -> moving.contains(it.id())));
+    if (!moving.isEmpty()) {
+      moves.runIfRested(() -> work(byMoving.get(true), MoveThrottle.SLICE, 1));
+    }
+    return work(byMoving.get(false), slice, CONCURRENT_FILES);
+  }
+
+  private boolean work(List<WantedFiles.WantedFile> files, Duration slice, int threads) {
     long start = network.now();
-    Queue<WantedFiles.WantedFile> due = new ConcurrentLinkedQueue<>(dueAt(start, wanted));
+    Queue<WantedFiles.WantedFile> due = new ConcurrentLinkedQueue<>(files);
     AtomicBoolean added = new AtomicBoolean();
     Runnable work =
         () -> {
@@ -101,7 +132,7 @@ final class MissingFileFetcher {
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(work, network.threads()))
-        .limit(Math.min(CONCURRENT_FILES, due.size()))
+        .limit(Math.min(threads, due.size()))
         .toList()
         .forEach(CompletableFuture::join);
     return added.get();

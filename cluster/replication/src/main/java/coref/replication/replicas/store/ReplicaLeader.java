@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.coordination.placement.FormerLayout;
+import coref.coordination.placement.PlacementController;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
@@ -61,6 +62,9 @@ public final class ReplicaLeader {
   private Set<NodeAddress> plannedWithout;
   private Map<NodeAddress, Set<Integer>> plannedFull;
   private volatile ReplicaPlan stored;
+
+  /** The servers of each shard from which that was worked out. */
+  private volatile List<List<String>> storedFor;
 
   /** The last that was worked out, which may have failed to be stored. */
   private ReplicaPlan latest;
@@ -126,6 +130,16 @@ public final class ReplicaLeader {
   /** The plan in force. */
   public ReplicaPlan plan() {
     return stored;
+  }
+
+  /** See {@link coref.replication.replicas.ReplicaOrders#epochIsLarge}. */
+  public void setEpochIsLarge(boolean isLarge) {
+    coordinator.setEpochIsLarge(isLarge);
+  }
+
+  /** Whether the node may have yet to fetch files of the shards that it is to serve. */
+  public boolean isFetching(NodeAddress node, PlacementController.PlannedServers servers) {
+    return !servers.byShard().equals(storedFor) || coordinator.isFetching(node, stored);
   }
 
   /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */
@@ -252,6 +266,7 @@ public final class ReplicaLeader {
                 ? DerivedCopies.of(fixed.getAsInt())
                 : loan.copies(coordinator.mayBeRewriting()));
     storeLatest();
+    storedFor = now.planned().byShard();
   }
 
   private void storeLatest() throws IOException {
