@@ -16,14 +16,17 @@ import java.util.function.LongSupplier;
 
 /**
  * The rule that a day comes before upkeep: the steps of a purge, and the fit and the slices of a
- * refit. None begins while a day waits, and one that is under way is abandoned when a day arrives.
- * See journal/a-day-comes-first.md.
+ * refit. None begins while a day waits or is being settled, and one that is under way is abandoned
+ * when a day arrives. See journal/a-day-comes-first.md.
  *
  * <p>Days may never end, so the rule has two bounds. Upkeep that has stood still for {@link
  * #MAX_POSTPONEMENT} takes one step undisturbed, and a purge that nears its deadline takes all.
  */
 final class DayPrecedence {
   static final Duration MAX_POSTPONEMENT = Duration.ofMinutes(10);
+
+  /** So many epochs may take a day's late requests and settle it, also beside a feed. */
+  private static final int EPOCHS_AFTER_DAY = 4;
 
   /** How far upkeep has come. Each part is null if there is no such work. */
   private record Progress(PurgeProgress purge, RefitPhase refit, Slice slice) {
@@ -45,6 +48,9 @@ final class DayPrecedence {
   private Long postponedAt;
 
   private boolean isOverdue;
+
+  /** The last epoch that may still belong to the latest day. */
+  private long dayEndsBy = -1;
 
   /** The clock is monotonic, in nanoseconds. */
   DayPrecedence(IngestLog log, InferenceSettings search, LongSupplier clock) {
@@ -73,9 +79,16 @@ final class DayPrecedence {
 
   /** Whether upkeep that is due gives way to so many waiting mentions. */
   boolean postpones(Manifest base, long mentions) {
+    boolean finishesDay =
+        base.epoch() < dayEndsBy && (mentions > 0 || base.resolution().restless() > 0);
+    return givesWayToDay(base, mentions) || (finishesDay && !isOverdue);
+  }
+
+  private boolean givesWayToDay(Manifest base, long mentions) {
     if (isOverdue || !isDay(base, mentions)) {
       return false;
     }
+    dayEndsBy = base.epoch() + 1 + EPOCHS_AFTER_DAY;
     postponedAt = Objects.requireNonNullElse(postponedAt, clock.getAsLong());
     return true;
   }
@@ -86,7 +99,7 @@ final class DayPrecedence {
       PreemptionSignal dayWaits =
           () ->
               doesUpkeep.getAsBoolean()
-                  && postpones(base, log.cut(base.cut()).mentionsSince(base.cut()));
+                  && givesWayToDay(base, log.cut(base.cut()).mentionsSince(base.cut()));
       return new PreemptibleWorkers(workers, dayWaits).begin(base, mentions);
     };
   }

@@ -138,6 +138,30 @@ final class DayPrecedenceTest {
     }
   }
 
+  @Test
+  void aDayAndItsLateRequestsAreSettledBeforeThePurgeGoesOn() throws Exception {
+    List<Manifest> sinceDay = new CopyOnWriteArrayList<>();
+    beforePublishing =
+        next -> {
+          RefitProgress refit = next.resolution().refit();
+          if (!sinceDay.isEmpty()) {
+            sinceDay.add(next);
+            send(sent, sinceDay.size() == 2 ? sent + 10 : sent);
+          } else if (refit != null && refit.phase() == RefitPhase.RESCORING) {
+            sinceDay.add(next);
+            sendDay();
+          }
+        };
+    requestPurge();
+
+    await(snapshot -> snapshot.erasures().rewritten() == 1);
+
+    Manifest settled =
+        sinceDay.stream().skip(2).filter(it -> it.resolution().hasNoWorkLeft()).findFirst().get();
+    assertThat(settled.resolution().mentions()).isEqualTo(sent - 1);
+    assertThat(slices(settled)).isEqualTo(slices(sinceDay.get(0)));
+  }
+
   /** What the abandoned step has stored may have erased bytes, and may arrive at any later time. */
   @Test
   void theEpochOfAnAbandonedStepIsNeverOneFromWhichAPurgeKeepsBlobs() throws Exception {

@@ -245,9 +245,15 @@ public record ResolutionState(
     }
   }
 
-  /** What clients are told as "settled": the search has no work left, not even in a queue. */
+  /**
+   * What clients are told as "settled": the search has no work left, not even in a queue. A purge's
+   * refit gives it none, since that moves no mention.
+   */
   public boolean hasNoWorkLeft() {
-    return settled() && queuedExpansions == 0;
+    return restless == 0
+        && (refit == null || refit.forPurge)
+        && quarantine.pending == 0
+        && queuedExpansions == 0;
   }
 
   /**

@@ -18,7 +18,8 @@ import java.util.Set;
 /**
  * Keeps the files of moving shards from taking a day's processors. While a large epoch runs, a node
  * fetches those that have all their copies elsewhere one at a time, for a fifth of the time. So
- * moves end even if days do not, and a repair never waits. For the reconciling thread only. See journal/a-day-comes-first.md.
+ * moves end even if days do not, and a repair never waits. For the reconciling thread only. See
+ * journal/a-day-comes-first.md.
  */
 final class MoveThrottle {
   static final Duration SLICE = Duration.ofMillis(250);
