@@ -78,7 +78,7 @@ final class OwedMergesTest {
       merged.add(mergedByEpochOf(DAY));
     }
 
-    assertThat(merged.subList(0, 3)).containsOnly(0L);
+    assertThat(merged.subList(0, 2)).containsOnly(0L);
     assertThat(merged).allMatch(it -> it < LIVE_BYTES / 3);
     assertThat(merged).filteredOn(it -> it > 0).hasSizeGreaterThan(12);
     assertThat(storedBytes()).isLessThan(2 * LIVE_BYTES);

@@ -41,9 +41,6 @@ public final class DiskBudget {
   /** It leaves an epoch without mentions the first chance. */
   private static final Duration FEED_MERGE_INTERVAL = GC_DELAY.plusSeconds(25);
 
-  /** So many days may catch up after an outage at full speed. */
-  private static final int MAX_OWED_DAYS = 3;
-
   /** With a smaller {@link Allowance#freeRatio}, even mentions wait for merges that make room. */
   public static final double CRITICAL_SPACE_RATIO = 0.05;
 
@@ -96,6 +93,7 @@ public final class DiskBudget {
   private final Redundancy copies;
   private final boolean keepsReserve;
   private final LongSupplier clock;
+  private final BorrowedReserve borrowed;
   private Long noSpaceSince;
   private long builtAt;
 
@@ -124,6 +122,7 @@ public final class DiskBudget {
     this.keepsReserve = keepsReserve;
     this.copies = copies;
     this.clock = clock;
+    this.borrowed = new BorrowedReserve(clock);
     needsCompaction = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
     builtAt = clock.getAsLong();
     largeEpochAt = builtAt;
@@ -154,7 +153,9 @@ public final class DiskBudget {
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
     long reserve = keepsReserve ? RebuildReserve.freeOnEachDisk(base, copies, shards) : 0;
-    double freeRatio = Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1);
+    // Files that are about to be deleted are no reason to merge in a hurry.
+    long owed = keepsReserve ? borrowed.freeOnEachDisk(base, copies, shards) : 0;
+    double freeRatio = Math.max(1, room - owed) / (onDisk(base, family -> true, copies) + 1);
     // While mentions are refused, an idle epoch may borrow the whole reserve.
     boolean digsOut = mentions == 0 && freeRatio < CRITICAL_SPACE_RATIO;
     long wholeReserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
@@ -279,6 +280,7 @@ public final class DiskBudget {
 
   /** The attempt has succeeded. */
   public void built(Allowance allowance, MergeTiming merging, Manifest next) {
+    borrowed.note(next);
     failures = 0;
     failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
@@ -331,9 +333,13 @@ public final class DiskBudget {
     return needsCompaction || owesMerges || inherited;
   }
 
-  /** Whether a day has to merge, since days leave no time between them and the disks fill. */
+  /**
+   * Whether a day has to merge, since days leave no time between them. The fuller the disks, the
+   * fewer days may put that off: merges take room for some days before they free any.
+   */
   public boolean pacesMerges(Allowance allowance) {
-    return owedDays >= MAX_OWED_DAYS && allowance.freeRatio < CompactionLimits.AMPLE_SPACE_RATIO;
+    return allowance.freeRatio
+        < Math.min(CompactionLimits.AMPLE_SPACE_RATIO, owedDays * CompactionLimits.LOW_SPACE_RATIO);
   }
 
   /** A day that put its merges off has taken so many mentions that did not add to the corpus. */

@@ -102,12 +102,14 @@ class DiskBudgetTest {
   }
 
   @Test
-  void daysMergeFromTheFourthInARowIfTheDisksFillAndUntilOtherEpochsHaveCaughtUp() {
+  void daysInARowMergeTheSoonerTheFullerTheDisksAreAndUntilOtherEpochsHaveCaughtUp() {
     DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, () -> 0);
-    DiskBudget.Allowance filling = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 0.5);
+    DiskBudget.Allowance filling = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 0.4);
     DiskBudget.Allowance ample = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 1);
+    DiskBudget.Allowance tight = new DiskBudget.Allowance(RefitDiskSpace.ENOUGH, ROOM, 0.1);
     for (int day = 1; day <= 20; day++) {
       assertThat(budget.pacesMerges(ample)).isFalse();
+      assertThat(budget.pacesMerges(tight)).as("day %d", day).isEqualTo(day > 1);
       assertThat(budget.pacesMerges(filling)).as("day %d", day).isEqualTo(day > 3);
       budget.built(filling, day > 3 ? MergeTiming.PACED : MergeTiming.DEFERRED, written(1, 0));
       budget.built(filling, MergeTiming.HURRIED, written(1, 0));
