@@ -173,7 +173,6 @@ def _two_copies():
 def _large_clusters():
     yield "lose-row-leaders", Kind(grid.lose_row_leaders, "rows", "namespaces")
     yield "lose-row-leaders-on-bad-links", Kind(grid.lose_row_leaders_on_bad_links, "rows", "namespaces")
-    yield "halt-between-pieces", Kind(grid.halt_between_pieces, SCALED_DOWN, "four nodes", "a larger --backlog")
     yield "crowded-hosts", Kind(grid.crowd_hosts, SCALED_DOWN, "four nodes")
     needs = ("six nodes", "namespaces", f"--set {ALWAYS_RELAYS}")
     yield "revocations-through-relays", Kind(relayed_reads.revoke_under_stalling_relays, *needs)

@@ -1,4 +1,4 @@
-"""What only large clusters do: rows with leaders, loans in pieces, and hosts that steal time.
+"""What only large clusters do: rows with leaders, and hosts that steal time.
 
 Most of it needs a build with `planted/scaled-down.patch`, which reads its controls from a folder for each node.
 """
@@ -14,10 +14,8 @@ from ..testbed.node import Node
 from ..testbed.sandbox import sh
 from . import outages
 from .injector import Injector
-from .succession import await_mid_day, send_day
 from .timing import await_moment
 
-MAX_DAYS = 8
 CROWDED_PERCENT = 70
 
 
@@ -77,34 +75,6 @@ def on_bad_links(injector: Injector) -> Iterator[None]:
 def lose_row_leaders_on_bad_links(injector: Injector) -> None:
     with on_bad_links(injector):
         lose_row_leaders(injector)
-
-
-def halt_between_pieces(injector: Injector) -> None:
-    """A worker dies between two pieces of a loan or of its result: once as it sends, and once as it receives."""
-    cluster = injector.cluster
-    for control in ("halt-sending", "halt-receiving"):
-        asked = cluster.controls / control
-        asked.touch()
-        for _ in range(MAX_DAYS):
-            distributor = injector.node_with("distributor")
-            slow, start = injector.rng.choice(cluster.others(distributor)), len(distributor.log("distributor"))
-            with injector.fault([slow], what=control):
-                sent = send_day(injector, cluster.others(slow))
-                await_mid_day(injector, distributor, start, after=0)
-                with injector.repeating(lambda slow=slow: _stall(slow), pause=0.1):
-                    sent()
-                    injector.expect_progress(cluster.others(slow))
-            injector.recover()
-            if not asked.exists():
-                break
-        injector.record.probe("checker", not asked.exists(), f"a worker has met {control}")
-        asked.unlink(missing_ok=True)
-
-
-def _stall(node: Node) -> None:
-    node.signal(signal.SIGSTOP, "executor")
-    time.sleep(0.2)
-    node.signal(signal.SIGCONT, "executor")
 
 
 def crowd_hosts(injector: Injector) -> None:

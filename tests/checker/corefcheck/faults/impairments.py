@@ -10,14 +10,13 @@ from collections.abc import Callable, Iterator
 from ..testbed.node import Node
 from ..waiting import wait_for
 from .injector import Injector
-from .succession import MAX_DAYS, await_mid_day, send_day
+from .succession import await_mid_day, send_day
 
 DELAY_MILLIS, JITTER_MILLIS, LOSS_PERCENT = 150, 50, 20
 NOTICED_WITHIN = 20
 """Seconds. It is judged only where speed is: see --stall."""
 HELD = 15
 """Seconds for which the fault goes on after that, so that the figures show what it still costs."""
-OVERTAKEN = "A borrower has overtaken"
 
 Impairment = Callable[[Injector, Node], contextlib.AbstractContextManager[None]]
 
@@ -69,22 +68,16 @@ def impair(injector: Injector, impairment: Impairment, role: str) -> None:
 
 
 def starve_tasks(injector: Injector) -> None:
-    """Its tasks yield to anything else on their core, while the worker goes on answering. Others overtake them."""
+    """Its tasks yield to anything else on their core, while the worker goes on answering."""
     cluster = injector.cluster
-    for _ in range(MAX_DAYS):
-        leader = injector.node_with("distributor")
-        node = injector.rng.choice(cluster.others(leader))
-        start, before = len(leader.log("distributor")), node.log("executor").count(OVERTAKEN)
-        sent = send_day(injector, cluster.others(node))
-        await_mid_day(injector, leader, start, after=0)
-        with _sharing_one_core(node), injector.fault([node], moment="mid-day"):
-            sent()
-            injector.await_progress_without(node)
-        if overtaken := node.log("executor").count(OVERTAKEN) - before:
-            injector.log(f"{overtaken} running tasks of {node.name} were overtaken")
-            return
-        injector.recover()
-    injector.give_up("a starved task is overtaken by another node's run of it")
+    leader = injector.node_with("distributor")
+    node = injector.rng.choice(cluster.others(leader))
+    start = len(leader.log("distributor"))
+    sent = send_day(injector, cluster.others(node))
+    await_mid_day(injector, leader, start, after=0)
+    with _sharing_one_core(node), injector.fault([node], moment="mid-day"):
+        sent()
+        injector.await_progress_without(node)
 
 
 @contextlib.contextmanager

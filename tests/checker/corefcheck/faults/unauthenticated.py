@@ -53,7 +53,7 @@ _BOOKIE_READ = _framed(struct.pack(">BBHqq", 2, 2, 0, 1, 0))
 _BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
 _CALL_ID = b"call"
 _GUESSED_LOGIN = b"coref/5 " + b"0" * (32 + 64)
-_METHODS = {"PING": 0, "READ": 1, "STATUS": 4, "VIEW": 30, "RUN": 31, "MAIL": 36, "HEARTBEAT": 40, "BORROW": 50}
+_METHODS = {"PING": 0, "READ": 1, "STATUS": 4, "VIEW": 30, "RUN": 31, "MAIL": 36, "HEARTBEAT": 40, "RECALL": 43}
 _JAVA_OBJECT = bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
 
 PEER_CALLS = [

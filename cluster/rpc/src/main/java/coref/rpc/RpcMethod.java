@@ -81,15 +81,7 @@ public enum RpcMethod {
   /** To a worker, for the bytes of the model at an address. */
   MODEL(42),
   /** To a worker, for what it knows of an earlier distributor's attempt. */
-  RECALL(43),
-  /** From an idle worker: has this one a task that it could run? */
-  BORROW(50),
-  /** From a worker that may borrow later: when it expects to have run its own tasks. */
-  FORECAST(52),
-  /** To the borrower, with a piece of that task. */
-  LOAN(53),
-  /** With a piece of its result. */
-  RETURN(51);
+  RECALL(43);
 
   /** What stands for it on the wire. */
   final int code;

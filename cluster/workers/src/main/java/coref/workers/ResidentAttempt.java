@@ -355,8 +355,6 @@ final class ResidentAttempt implements EpochWorkers {
     grid.nodes().forEach(node -> places.put(node, places.size()));
     int[] byShard = new int[runners.shards()];
     Arrays.setAll(byShard, shard -> places.get(runners.runner(shard)));
-    int[] secondHolders = new int[runners.shards()];
-    Arrays.setAll(secondHolders, shard -> places.get(runners.secondHolder(shard)));
     int version = view == null ? 1 : view.id.version() + 1;
     view =
         new View(
@@ -364,7 +362,6 @@ final class ResidentAttempt implements EpochWorkers {
             grid.nodes(),
             grid.rows(),
             byShard,
-            secondHolders,
             sharding().keyParts(),
             settings);
     byte[] encoded = new AttemptState(view, input, history, mailedStage).toBytes();
@@ -398,11 +395,7 @@ final class ResidentAttempt implements EpochWorkers {
     return all;
   }
 
-  /** A node without shards can only borrow tasks, and those of a light stage are not lent. */
   private BitSet busyIn(Stage stage) {
-    if (!stage.needsMail() && !stage.isLight()) {
-      return allNodes();
-    }
     BitSet busy = new BitSet();
     (stage.needsMail() ? mailed.stream() : IntStream.range(0, view.shards()))
         .forEach(shard -> busy.set(view.runner(shard)));

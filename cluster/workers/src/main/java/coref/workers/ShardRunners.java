@@ -213,7 +213,7 @@ final class ShardRunners {
   }
 
   /** Another node that is left and has the shard's files; or else its runner. */
-  PeerAddress secondHolder(int shard) {
+  private PeerAddress secondHolder(int shard) {
     return holders.get(shard).stream()
         .filter(node -> !node.equals(runners[shard]) && loads.containsKey(node))
         .findFirst()

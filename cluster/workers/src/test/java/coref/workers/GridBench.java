@@ -38,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,11 +74,6 @@ final class GridBench {
     @Override
     public long processCpuNanos() {
       return System.nanoTime();
-    }
-
-    @Override
-    public LongSupplier threadCpuFromNow() {
-      return () -> 0;
     }
 
     @Override

@@ -27,8 +27,7 @@ class GridSeatsTest {
   private View view(Set<PeerAddress> nodes) {
     GridSeats.Grid grid = seats.seat(nodes, SETTINGS, node -> 1);
     View.Id id = new View.Id(1, 1, 1);
-    return View.of(
-        new View(id, grid.nodes(), grid.rows(), new int[0], new int[0], 1, SETTINGS).toBytes());
+    return View.of(new View(id, grid.nodes(), grid.rows(), new int[0], 1, SETTINGS).toBytes());
   }
 
   /** By node, for how many pairs of a sender and a recipient it passes mail on. */

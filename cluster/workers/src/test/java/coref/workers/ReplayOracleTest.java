@@ -76,7 +76,7 @@ class ReplayOracleTest {
     List<List<NodeAddress>> thirdOwners =
         Arrays.stream(day.holders).map(it -> List.of(new NodeAddress("n" + it[2], 7000))).toList();
     cluster.plan = new ReplicaPlan(1, List.of(), thirdOwners, false);
-    cluster.nodes.forEach(node -> node.heapBytes = 0); // No task is lent.
+    cluster.nodes.forEach(node -> node.heapBytes = 0); // No tasks overlap.
     timeTasks(day, cluster);
     engine = cluster.elect();
     try (EpochWorkers attempt = engine.begin(afterADay(day.shards), 0)) {

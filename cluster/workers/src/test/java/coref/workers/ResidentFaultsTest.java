@@ -117,7 +117,7 @@ class ResidentFaultsTest {
   @Test
   void onlyTheTakersRunAReplayAndTheyDoNotWaitForTheOthersMail() {
     start(150);
-    cluster.nodes.forEach(node -> node.heapBytes = 0); // No task is lent.
+    cluster.nodes.forEach(node -> node.heapBytes = 0); // No tasks overlap.
     cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(100).toNanos());
     EpochWorkers attempt = underWay();
     for (int stage = 1; stage < 20; stage++) {

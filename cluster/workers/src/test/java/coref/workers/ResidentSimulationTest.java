@@ -9,7 +9,6 @@ import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.rpc.RpcMethod;
 import coref.store.log.Cut;
 import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
@@ -37,7 +36,7 @@ class ResidentSimulationTest {
 
   @TempDir Path folder;
 
-  private record History(int faults, int failedAttempts, int nodesLost, int loans, Duration time) {}
+  private record History(int faults, int failedAttempts, int nodesLost, Duration time) {}
 
   @Test
   void faultsAtAnyPointChangeNoRowAndNoCounter() {
@@ -51,15 +50,12 @@ class ResidentSimulationTest {
       }
     }
     int lost = histories.stream().mapToInt(History::nodesLost).sum();
-    int loans = histories.stream().mapToInt(History::loans).sum();
     System.out.printf(
-        "%d histories, %d faults, %d nodes left an attempt, %d attempts failed, %d loans%n",
+        "%d histories, %d faults, %d nodes left an attempt, %d attempts failed%n",
         histories.size(),
         histories.stream().mapToInt(History::faults).sum(),
         lost,
-        histories.stream().mapToInt(History::failedAttempts).sum(),
-        loans);
-    assertThat(loans).isGreaterThan(histories.size() / 4);
+        histories.stream().mapToInt(History::failedAttempts).sum());
     assertThat(lost).isGreaterThan(histories.size() / 2);
   }
 
@@ -211,9 +207,7 @@ class ResidentSimulationTest {
           assertThat(resultOf(attempt, stages.get(number))).isEqualTo(expected.get(number));
         }
         int lost = nodes - attempt.reports().get(stages.size() - 1).cores();
-        int loans = cluster.network.callsByMethod.getOrDefault(RpcMethod.RETURN, 0);
-        History history =
-            new History(injected[0], failedAttempts, lost, loans, cluster.network.now());
+        History history = new History(injected[0], failedAttempts, lost, cluster.network.now());
         attempt.close();
         assertNothingIsKept(cluster);
         return history;

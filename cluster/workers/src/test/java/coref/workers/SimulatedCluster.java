@@ -35,7 +35,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -291,11 +290,7 @@ final class SimulatedCluster {
               ? task.runWithoutStorage(earlier, received)
               : task.run(environment, earlier, received);
       return new ShardTask.Result(
-          result.writes(),
-          result.packets(),
-          result.counters(),
-          taskNanos * slowness,
-          result.tablesRead());
+          result.writes(), result.packets(), result.counters(), taskNanos * slowness);
     }
 
     @Override
@@ -317,12 +312,6 @@ final class SimulatedCluster {
     @Override
     public long threadCpuNanos() {
       return cpuNanos;
-    }
-
-    @Override
-    public LongSupplier threadCpuFromNow() {
-      long before = cpuNanos;
-      return () -> cpuNanos - before;
     }
 
     @Override

@@ -1,18 +1,10 @@
 package coref.workers;
 
-import static coref.workers.ResidentSimulationTest.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.config.NodeAddress;
-import coref.dataflow.Counters;
-import coref.dataflow.Exchange;
-import coref.dataflow.InMemoryWorkers;
-import coref.dataflow.Shard;
-import coref.dataflow.Stage;
-import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.replication.replicas.ReplicaPlan;
-import coref.rpc.RpcMethod;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochInput;
@@ -21,13 +13,8 @@ import coref.store.worker.MemoryBoundedWorkers;
 import coref.workers.SimulatedCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
-import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,8 +37,6 @@ class StragglersTest {
 
   /** How many tasks each node runs in the last stage of an epoch. */
   private List<Integer> tasksOfAStage(int stages) {
-    // With no room for a loan, each task runs where it was assigned.
-    cluster.nodes.forEach(node -> node.heapBytes = 0);
     cluster.network.pass(Duration.ofSeconds(2));
     try (EpochWorkers attempt = cluster.begin(engine)) {
       for (int number = 0; number < stages; number++) {
@@ -252,148 +237,6 @@ class StragglersTest {
     assertThat(tasksOfAStage(3)).startsWith(0, 0);
   }
 
-  /**
-   * Runs stages of which the second finds the first node slow, and returns that one's time.
-   *
-   * @param onLoan is called on a borrower, before it runs the task
-   */
-  private Duration stageWithASlowNode(Consumer<Node> onLoan) {
-    Node slow = cluster.nodes.get(0);
-    cluster.beforeTask =
-        (node, task) -> {
-          if (task.shard() % NODES == 0 && !node.equals(slow)) {
-            onLoan.accept(node);
-          }
-        };
-    try (EpochWorkers attempt = cluster.begin(engine);
-        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
-      for (int number = 0; number < 4; number++) {
-        slow.slowness = number == 1 ? 2 : 1;
-        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
-        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
-      }
-      return Duration.ofMillis(attempt.reports().get(1).millis());
-    }
-  }
-
-  @Test
-  void idleHoldersRunTheTasksThatASlowNodeHasNotBegun() {
-    assertThat(stageWithASlowNode(borrower -> {})).isLessThan(Duration.ofMillis(7 * 200));
-  }
-
-  @Test
-  void aStarvedNodeStaysIfItsBorrowersHaveTakenItsOtherTasks() {
-    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(4).toNanos());
-    cluster.nodes.get(3).slowness = 4;
-    try (EpochWorkers attempt = cluster.begin(engine)) {
-      attempt.run(new Scatter(0, 5, 16, true, false));
-
-      assertThat(cluster.network.callsByMethod).containsKey(RpcMethod.PROGRESS);
-      assertThat(engine.slow()).isEmpty();
-      assertThat(attempt.reports().get(0).millis()).isLessThan(6 * 4000);
-    }
-  }
-
-  @Test
-  void aSlowNodeLeavesForLastATaskThatItsOnlyQuickPartnerCanBorrow() {
-    for (int partner = 1; partner <= SHARDS / NODES; partner++) {
-      start();
-      Node quick = cluster.nodes.get(partner);
-      cluster.nodes.forEach(node -> node.slowness = node.equals(quick) ? 1 : 2);
-      List<Integer> begun = new ArrayList<>();
-      cluster.beforeTask =
-          (node, task) -> {
-            if (node.equals(cluster.nodes.get(0))) {
-              begun.add(task.shard());
-            }
-          };
-      try (EpochWorkers attempt = cluster.begin(engine)) {
-        attempt.run(new Scatter(0, 5, 16, true, false));
-      }
-      int shared = NODES * (partner - 1);
-      assertThat(begun.subList(1, 3)).doesNotContain(shared);
-    }
-  }
-
-  /** Gives each shard a row that is too large to lend on a small heap. */
-  private record WriteLargeRow() implements Stage {
-    static final Table TABLE = new Table(2, "large", Table.Kind.SCRATCH);
-
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.put(TABLE, shard.sharding().firstKey(shard.index()), new byte[100_000]);
-    }
-  }
-
-  /** Only the first node's shards read that row, so no borrower can foresee it. */
-  private record ReadLargeRow() implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      long key = shard.sharding().firstKey(shard.index());
-      if (shard.index() % NODES == 0 && shard.get(WriteLargeRow.TABLE, key) != null) {
-        counters.add("found", 1);
-      }
-    }
-  }
-
-  @Test
-  void aTaskIsLentWithoutTheWritesThatItDoesNotReadAndRunsAgainIfItDoes() {
-    cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);
-    Node slow = cluster.nodes.get(0);
-    try (EpochWorkers attempt = cluster.begin(engine)) {
-      attempt.run(new WriteLargeRow());
-      slow.slowness = 2;
-      slow.tasksRun = 0;
-      attempt.run(new Scatter(1, 0, 0, true, false));
-      assertThat(slow.tasksRun).isLessThan(SHARDS / NODES);
-      assertThat(attempt.run(new ReadLargeRow()).get("found")).isEqualTo(SHARDS / NODES);
-    }
-  }
-
-  /** Replaces a row of 30 MB by another, as a load's longest stages do with many rows. */
-  private record RewriteHugeRow() implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      long key = shard.sharding().firstKey(shard.index());
-      byte[] before = shard.get(WriteLargeRow.TABLE, key);
-      if (shard.index() % NODES == 0) {
-        byte[] row = new byte[30 << 20];
-        new Random(Arrays.hashCode(before)).nextBytes(row);
-        shard.put(WriteLargeRow.TABLE, key, row);
-        counters.add("hash", Arrays.hashCode(row));
-      }
-    }
-  }
-
-  @Test
-  void aLongTaskIsLentThoughItAndItsResultTakeManyCalls() {
-    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(2).toNanos());
-    Node slow = cluster.nodes.get(0);
-    try (EpochWorkers attempt = cluster.begin(engine);
-        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
-      for (int number = 0; number < 3; number++) {
-        slow.slowness = number == 1 ? 2 : 1;
-        assertThat(attempt.run(new RewriteHugeRow()).get("hash"))
-            .isEqualTo(oneProcess.run(new RewriteHugeRow()).get("hash"));
-      }
-      assertThat(attempt.reports().get(1).millis()).isLessThan(13_000);
-      assertThat(slow.mostUnacknowledgedBytes).isBetween(2L << 20, 9L << 20);
-    }
-  }
-
-  @Test
-  void aTaskIsNotLentIfMovingItTakesMoreCpuThanRunningIt() {
-    try (EpochWorkers attempt = cluster.begin(engine)) {
-      attempt.run(new RewriteHugeRow());
-      cluster.nodes.forEach(node -> node.slowness = 5);
-      cluster.nodes.get(0).slowness = 10;
-      attempt.run(new RewriteHugeRow());
-    }
-    assertThat(cluster.network.callsByMethod)
-        .containsKey(RpcMethod.BORROW)
-        .doesNotContainKey(RpcMethod.LOAN);
-  }
-
   @Test
   void tasksThatWaitForTheStorageShareACoreIfTheirMemoryAllows() {
     assertThat(millisOfAWaitingStage()).isLessThan(2 * 200);
@@ -407,84 +250,6 @@ class StragglersTest {
       attempt.run(new Scatter.ListRows());
       return attempt.reports().get(1).millis();
     }
-  }
-
-  @Test
-  void aTaskThatFailsOnItsBorrowerRunsOnItsRunner() {
-    int[] loans = {0};
-    stageWithASlowNode(
-        borrower -> {
-          loans[0]++;
-          throw new IllegalStateException("this disk is bad");
-        });
-    assertThat(loans[0]).isPositive();
-    assertThat(engine.slow()).isEmpty();
-  }
-
-  /**
-   * Runs a pass in which one task goes on for three seconds with this share of its core, unless it
-   * is interrupted. Returns for how long it did. The other processes go on from inside that task.
-   */
-  private Duration longTaskGetting(double share) {
-    Node slow = cluster.nodes.get(0);
-    Duration step = Duration.ofNanos(10_000);
-    Duration[] ran = {Duration.ZERO};
-    try (EpochWorkers attempt = cluster.begin(engine);
-        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
-      for (int number = 0; number < 4; number++) {
-        int last = slow.tasksBegun + (number == 1 ? SHARDS / NODES : -1);
-        cluster.beforeTask =
-            (node, task) -> {
-              while (node.equals(slow) && node.tasksBegun == last && ran[0].toSeconds() < 3) {
-                if (Thread.currentThread().isInterrupted()) {
-                  throw new CancellationException();
-                }
-                cluster.network.pass(step);
-                ran[0] = ran[0].plus(step);
-                slow.cpuNanos += (long) (share * step.toNanos());
-              }
-            };
-        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
-        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
-      }
-    }
-    return ran[0];
-  }
-
-  @Test
-  void aTaskThatIsStarvedIsOvertakenByABorrowerButAHeavyOneIsLeftAlone() {
-    assertThat(longTaskGetting(0.05)).isBetween(Duration.ofMillis(200), Duration.ofSeconds(1));
-    start();
-    assertThat(longTaskGetting(0.9)).isEqualTo(Duration.ofSeconds(3));
-    assertThat(cluster.network.callsByMethod).doesNotContainKey(RpcMethod.RETURN);
-  }
-
-  @Test
-  void aLenderDoesNotWaitForASlowBorrower() {
-    Node lender = cluster.nodes.get(0);
-    lender.slowness = 2;
-    cluster.beforeTask =
-        (node, task) -> {
-          if (!node.equals(lender) && node.tasksBegun == SHARDS / NODES) {
-            cluster.network.after(Duration.ZERO, () -> node.slowness = 20);
-          }
-        };
-    try (EpochWorkers attempt = cluster.begin(engine)) {
-      attempt.run(new Scatter(0, 5, 16, true, false));
-
-      assertThat(cluster.network.callsByMethod).containsKey(RpcMethod.LOAN);
-      assertThat(attempt.reports().get(0).millis()).isLessThan(9 * 200);
-    }
-  }
-
-  @Test
-  void aBorrowerThatDiesCostsOnlyTime() {
-    stageWithASlowNode(
-        borrower -> {
-          cluster.beforeTask = (node, task) -> {};
-          borrower.exit(SimulatedCluster.KILLED);
-        });
-    assertThat(cluster.nodes).anyMatch(node -> node.exits == 1);
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /** The threads, the memory and the disk that a {@link Worker} runs on. */
 public interface Machine {
@@ -52,9 +51,6 @@ public interface Machine {
 
   /** Of the calling thread. */
   long threadCpuNanos();
-
-  /** What the calling thread uses from now on, for any thread to read. */
-  LongSupplier threadCpuFromNow();
 
   /** A figure that changes whenever a task or the mail thread gets anywhere. */
   long progress();

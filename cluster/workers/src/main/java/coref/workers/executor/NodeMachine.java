@@ -24,7 +24,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.function.LongSupplier;
 
 /** This JVM's threads and heap, with the node's segment files and the cluster's storage. */
 final class NodeMachine implements Machine {
@@ -144,13 +143,6 @@ final class NodeMachine implements Machine {
   @Override
   public long threadCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-  }
-
-  @Override
-  public LongSupplier threadCpuFromNow() {
-    long thread = Thread.currentThread().getId();
-    long before = threadCpuNanos();
-    return () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread) - before;
   }
 
   @Override

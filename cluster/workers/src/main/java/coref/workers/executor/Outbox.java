@@ -11,12 +11,10 @@ import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,7 +39,6 @@ final class Outbox {
   private final Executor mailThread;
   private final Batches batches;
   private final Queue<Iterator<Parcel>> waiting = new ArrayDeque<>();
-  private final Set<Integer> senders = new HashSet<>();
   private final Outcome used = new Outcome();
   private final CompletableFuture<Outcome> delivered = new CompletableFuture<>();
   private final List<Parcel> whileLight = new ArrayList<>();
@@ -62,14 +59,8 @@ final class Outbox {
     batches = new Batches(peers, this::nextNode);
   }
 
-  /** Both runs of a task that was lent may offer its mail. Only the first offer is taken. */
-  void send(int shard, Iterator<Parcel> parcels) {
-    change(
-        () -> {
-          if (senders.add(shard)) {
-            waiting.add(parcels);
-          }
-        });
+  void send(Iterator<Parcel> parcels) {
+    change(() -> waiting.add(parcels));
   }
 
   /** Says that no more mail follows. */

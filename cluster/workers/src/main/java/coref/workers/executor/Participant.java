@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Participant {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
-  private static final int MAX_LENT_PER_OWN = 3;
 
   /** The attempt in which its shards were opened, which may be an earlier distributor's. */
   final long origin;
@@ -46,7 +46,6 @@ final class Participant {
   private final Map<Integer, ResidentShard> shards;
   private final Scheduler loop;
   private final Machine machine;
-  private final Borrower.ShardOpener opener;
   private final RowMail rowMail;
   private final RowLeader rowLeader;
 
@@ -58,9 +57,6 @@ final class Participant {
   private volatile long renewedAt;
   private AttemptState state;
   private Outbox outbox;
-  private Lender lender;
-  private Borrower borrower;
-  private LoanTransfers transfers;
   private long cpuAtStart;
   private long stageBegan;
 
@@ -76,12 +72,10 @@ final class Participant {
       IdleCores idle,
       Map<Integer, ResidentShard> shards,
       Scheduler loop,
-      Machine machine,
-      Borrower.ShardOpener opener) {
+      Machine machine) {
     this.state = state;
     this.origin = origin;
     this.idle = idle;
-    this.opener = opener;
     this.peers = peers;
     this.shards = shards;
     this.loop = loop;
@@ -138,25 +132,13 @@ final class Participant {
       case RESEND -> resend(RunOrder.read(in));
       case RUN -> receiveAndRun(RunOrder.read(in), in);
       case MAIL, RELAY, ROW_MAIL -> receive(method, in, payload);
-      case FORECAST -> {
-        if (lender != null) {
-          lender.onForecast(in.count(), in.count(), in.varint());
-        }
-        yield completedFuture(new Outcome());
-      }
-      case BORROW ->
-          lender == null
-              ? completedFuture(new Outcome())
-              : lend(lender, transfers, Lender.Request.read(in));
-      case LOAN -> transfers.receive(in, payload, borrower::onArrival);
-      case RETURN -> transfers.receive(in, payload, lender::takeBack);
       case FLUSH -> {
         Relay relay = relays.remove(in.count());
         yield relay == null ? completedFuture(new Outcome()) : relay.flush();
       }
       case PROGRESS -> {
         Outcome soFar = new Outcome();
-        soFar.lastNodeCpuNanos = cpuSoFar();
+        soFar.lastNodeCpuNanos = machine.processCpuNanos() - cpuAtStart;
         soFar.lastNodeNanos = waitsForOthers ? 0 : loop.nanoTime() - stageBegan;
         soFar.nodesRun = tasks.isDone() ? 1 : 0;
         yield completedFuture(soFar);
@@ -169,15 +151,6 @@ final class Participant {
     };
   }
 
-  /**
-   * With the tasks that it has lent, or a node would be dropped that its borrowers are rescuing. It
-   * still has to send those and their mail, so they count only as far as it gets some CPU itself.
-   */
-  private long cpuSoFar() {
-    long own = machine.processCpuNanos() - cpuAtStart;
-    return own + (lender == null ? 0 : Math.min(lender.lentCpuNanos(), MAX_LENT_PER_OWN * own));
-  }
-
   /** Answers for the shards that are past the stage. It may overlap with any other order. */
   private CompletableFuture<Outcome> resend(RunOrder order) {
     Outbox out = new Outbox(peers, order, delivery(order.number()), machine.mailThread());
@@ -187,7 +160,7 @@ final class Participant {
           Outcome sum = new Outcome();
           shards.values().stream()
               .filter(shard -> !superseded && !order.isFor(shard.index))
-              .forEach(shard -> sum.add(shard.resend(order, mail -> out.send(shard.index, mail))));
+              .forEach(shard -> sum.add(shard.resend(order, out::send)));
           out.close();
           return sum;
         };
@@ -232,38 +205,14 @@ final class Participant {
     cpuAtStart = machine.processCpuNanos();
     stageBegan = began;
     waitsForOthers = order.stage().waitsForStorage();
-    Map<Integer, Long> cpu = new ConcurrentHashMap<>();
-    stopBorrowing();
-    transfers = new LoanTransfers(peers, number, machine.mailThread());
-    Borrower next = new Borrower(peers, loop, machine, opener, transfers, order, stage);
-    borrower = next;
-    lender =
-        new Lender(
-            peers.view(),
-            order,
-            loop,
-            machine,
-            shard -> {
-              Outcome task = run(shard, order, stage, out, cpu);
-              if (!waits) {
-                next.forecast(task.taskNanos, busy.size());
-              }
-              return task;
-            });
-    tasks = lender.run(busy);
+    LongAdder cpu = new LongAdder();
+    TaskQueue queue = new TaskQueue(busy, machine, shard -> run(shard, order, stage, out, cpu));
+    tasks = queue.run();
     idle.pauseFor(tasks);
     CompletableFuture<Outcome> ran = tasks;
     if (waits) {
-      Lender current = lender;
-      machine.mailThread().execute(() -> current.overlap(busy));
+      machine.mailThread().execute(() -> queue.overlap(number));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
-    }
-    // A light task waits for the disk, and a borrower would have even less of its shard in memory.
-    // One that stores files takes as many bytes to lend as to store.
-    if (order.ahead().isEmpty() && !waits) {
-      var unused =
-          ran.thenAccept(
-              own -> next.start(own, busy.stream().mapToLong(it -> it.cpuNanos(number)).sum()));
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
@@ -271,7 +220,7 @@ final class Participant {
         ran.thenApply(
             own -> {
               log.onTasksDone();
-              return finish(own, out, cpu.values().stream().mapToLong(Long::longValue).sum());
+              return finish(own, out, cpu.sum());
             }));
     return all.close()
         .thenApply(
@@ -299,14 +248,10 @@ final class Participant {
   }
 
   /**
-   * @param cpu is given what the task has used, by its shard
+   * @param cpu is given what the task has used
    */
   private Outcome run(
-      ResidentShard shard,
-      RunOrder order,
-      Supplier<Stage> stage,
-      Outbox out,
-      Map<Integer, Long> cpu) {
+      ResidentShard shard, RunOrder order, Supplier<Stage> stage, Outbox out, LongAdder cpu) {
     if (superseded || hasExpired()) {
       return Outcome.of(ended());
     }
@@ -314,20 +259,13 @@ final class Participant {
     long cpuBefore = machine.threadCpuNanos();
     Outcome outcome = new Outcome();
     try {
-      outcome.add(shard.run(order, stage.get(), mail -> out.send(shard.index, mail)));
+      outcome.add(shard.run(order, stage.get(), out::send));
     } catch (RuntimeException | Error e) {
       return failed(e);
     }
-    if (outcome.times.hasLent()) {
-      // Or else this node would seem to have been starved for that time.
-      cpu.put(shard.index, outcome.taskNanos);
-      shard.noteCpu(order.number(), outcome.taskNanos);
-      return outcome;
-    }
     outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
     long cpuNanos = machine.threadCpuNanos() - cpuBefore;
-    cpu.merge(shard.index, cpuNanos, Math::max);
-    shard.noteCpu(order.number(), cpuNanos);
+    cpu.add(cpuNanos);
     outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
   }
@@ -335,36 +273,6 @@ final class Participant {
   private Outcome countingOverlapsOnce(Outcome own, long began) {
     own.taskNanos = Math.min(own.taskNanos, machine.coreCount() * (loop.nanoTime() - began));
     return own;
-  }
-
-  /** Answers once the borrower has the task, if there is one for it. */
-  private CompletableFuture<Outcome> lend(Lender from, LoanTransfers by, Lender.Request request) {
-    Outcome answer = new Outcome();
-    return supplyAsync(() -> from.lend(request), machine.mailThread())
-        .thenCompose(
-            task -> {
-              answer.mayLendLater = from.mayLendLater(request);
-              if (task.isEmpty()) {
-                return completedFuture(answer);
-              }
-              int shard = task.get().shard();
-              return by.send(request.borrower(), RpcMethod.LOAN, task.get())
-                  .thenApply(
-                      arrived -> {
-                        if (arrived) {
-                          answer.lentShard = shard;
-                        } else {
-                          from.recall(shard);
-                        }
-                        return answer;
-                      });
-            });
-  }
-
-  private void stopBorrowing() {
-    if (borrower != null) {
-      borrower.stop();
-    }
   }
 
   private Outcome failed(Throwable thrown) {
@@ -421,7 +329,6 @@ final class Participant {
    */
   Map<Integer, ResidentShard> supersede() {
     superseded = true;
-    stopBorrowing();
     if (outbox != null) {
       outbox.abandon(ended());
     }

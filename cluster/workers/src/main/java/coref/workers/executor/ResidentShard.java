@@ -1,6 +1,5 @@
 package coref.workers.executor;
 
-import com.google.common.collect.Lists;
 import coref.dataflow.Packet;
 import coref.dataflow.Stage;
 import coref.dataflow.TableSet;
@@ -14,7 +13,6 @@ import coref.workers.protocol.Parcel;
 import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.StageHistory;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,7 +46,7 @@ final class ResidentShard {
   /** A stage that has been run, with the places of its writes and its mail in their buffers. */
   private record Done(Outcome outcome, int endWrite, int firstParcel, int endParcel) {}
 
-  /** A task under way. It is abandoned if its order is withdrawn, or a borrower ends first. */
+  /** A task under way. It is abandoned if its order is withdrawn. */
   private static final class Run {
     final Thread thread = Thread.currentThread();
     final List<StageWrites> earlier = new ArrayList<>();
@@ -73,8 +70,6 @@ final class ResidentShard {
 
   /** The fingerprints of the stages that were ordered. An order means that all mail has come. */
   private final NavigableMap<Integer, Long> ordered = new ConcurrentSkipListMap<>();
-
-  private final Map<Integer, Long> cpuNanosOfStages = new ConcurrentHashMap<>();
 
   /** Each view has its own. It is replaced under this shard's lock. */
   private volatile EarlySegments early = new EarlySegments();
@@ -356,7 +351,6 @@ final class ResidentShard {
     outcome.count(index, result.counters());
     outcome.shardsRun = 1;
     outcome.bytesWritten = result.writes().bytes().length;
-    outcome.tablesRead = result.tablesRead();
     outcome.taskNanos = result.nanos();
     outcome.slowestShardNanos = result.nanos();
     outcome.slowestShard = index;
@@ -403,97 +397,8 @@ final class ResidentShard {
     return inbox == null ? 0 : inbox.chunks.bytes() + inbox.last.size();
   }
 
-  /** The most counts, since a repeated order finds the result and takes next to no CPU. */
-  void noteCpu(int stage, long nanos) {
-    cpuNanosOfStages.merge(stage, nanos, Math::max);
-  }
-
-  long cpuNanos(int stage) {
-    return cpuNanosOfStages.getOrDefault(stage, 0L);
-  }
-
   long writtenBytes() {
     return writes.bytes();
-  }
-
-  /**
-   * All that another holder needs to run a stage that reads only these tables. Nothing if it has
-   * ended, or if that is more than so many bytes.
-   */
-  synchronized Optional<Loan> copyTask(int stage, TableSet tables, long maxBytes) {
-    int[] needed = placesOfWrites(tables);
-    boolean underWay = running != null && running.stage == stage;
-    long mailBytes =
-        underWay
-            ? running.received.stream().mapToLong(packet -> packet.bytes().length).sum()
-            : mailBytes(stage);
-    if ((stage < nextStage && !underWay)
-        || closed
-        || IntStream.of(needed).mapToLong(writes::length).sum() + mailBytes > maxBytes) {
-      return Optional.empty();
-    }
-    List<byte[]> mail = new ArrayList<>();
-    Inbox inbox = inboxes.get(stage);
-    if (underWay) {
-      ByteWriter packets = new ByteWriter();
-      running.received.forEach(packet -> Mail.write(packet, packets));
-      mail.add(packets.toBytes());
-    } else if (inbox != null) {
-      inbox.chunks.readAll().forEachRemaining(mail::add);
-      mail.add(inbox.last.toBytes());
-    }
-    List<byte[]> readWhenSent = Lists.transform(IntArrayList.wrap(needed), writes::read);
-    return Optional.of(new Loan(stage, index, segments, readWhenSent, mail));
-  }
-
-  /**
-   * Runs another node's task on a shard that was opened for it alone, and returns the result.
-   *
-   * @param tables those whose writes it was lent. If it reads any other, its result is worthless
-   */
-  Loan runBorrowed(Loan task, RunOrder order, Stage stage, TableSet tables, long maxBytes) {
-    task.writes().forEach(this::addWrites);
-    task.mail().forEach(chunk -> receive(task.stage(), chunk, 0, chunk.length));
-    long bytesBefore = writes.bytes();
-    onOrder(order.number(), order.fingerprint());
-    Outcome outcome = run(order, stage, chunks -> {});
-    if (!tables.containsAll(outcome.tablesRead)
-        || writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
-      return task.refusal();
-    }
-    List<byte[]> written = Lists.newArrayList(writes.read(task.writes().size(), writes.size()));
-    return new Loan(
-        task.stage(), index, outcome.toBytes(), written, Lists.newArrayList(sent.readAll()));
-  }
-
-  /**
-   * Stores a borrower's result as its own, and abandons its own run. If that fails, so does {@link
-   * #run}.
-   *
-   * @return false if its own run has ended first
-   */
-  boolean storeResult(RunOrder order, Loan result) {
-    synchronized (results) {
-      Inbox inbox = beginStage(order);
-      if (inbox != null) {
-        inbox.chunks.close();
-      }
-      if (done.containsKey(result.stage()) || failure != null) {
-        return false;
-      }
-      abandonRun();
-      try {
-        result.writes().forEach(this::addWrites);
-        int firstParcel = sent.size();
-        result.mail().forEach(parcel -> addSent(new Parcel(parcel)));
-        Outcome outcome = Outcome.of(result.head());
-        outcome.times.addLent();
-        done.put(result.stage(), new Done(outcome, writes.size(), firstParcel, sent.size()));
-      } catch (RuntimeException e) {
-        failure = e;
-      }
-      return true;
-    }
   }
 
   /** Drops all that it holds, and interrupts its task, which might otherwise store blobs. */

@@ -257,16 +257,7 @@ public final class Worker implements RpcServer.RpcHandler {
     Map<Integer, ResidentShard> shards =
         takeShards(state, peers.self(), held, segments, origin, idle);
     held.values().forEach(shard -> machine.mailThread().execute(shard::close));
-    Participant attempt =
-        new Participant(
-            peers,
-            state,
-            origin,
-            idle,
-            shards,
-            loop,
-            machine,
-            (shard, files) -> open(view, origin, idle, shard, files));
+    Participant attempt = new Participant(peers, state, origin, idle, shards, loop, machine);
     attempts.put(view.id.attempt(), attempt);
     machine.setModelSource(view.parentInRow(peers.self()));
     if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {

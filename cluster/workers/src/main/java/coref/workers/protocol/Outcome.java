@@ -1,7 +1,6 @@
 package coref.workers.protocol;
 
 import coref.dataflow.Counters;
-import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.workers.stragglers.Straggler;
@@ -39,16 +38,7 @@ public final class Outcome {
   /** Of all writes and mail. A stage that is run again must give the same. */
   public long digest;
 
-  /** In the answer to a borrower, the shard whose task it has just been sent, or -1. */
-  public int lentShard = -1;
-
-  /** In such an answer without a task: whether to ask again. */
-  public boolean mayLendLater;
-
-  /** The tables that the tasks have read. It is not sent to other nodes. */
-  public TableSet tablesRead = TableSet.NONE;
-
-  /** What the tasks have written. It is not sent either. */
+  /** What the tasks have written. It is not sent to other nodes. */
   public long bytesWritten;
 
   public long bytesSent;
@@ -114,7 +104,6 @@ public final class Outcome {
     stragglers.addAll(other.stragglers);
     digest += other.digest;
     bytesWritten += other.bytesWritten;
-    tablesRead = tablesRead.union(other.tablesRead);
     bytesSent += other.bytesSent;
     bytesReceived += other.bytesReceived;
     taskNanos += other.taskNanos;
@@ -153,7 +142,6 @@ public final class Outcome {
     out.varint(stragglers.size());
     stragglers.forEach(straggler -> straggler.writeTo(out));
     times.writeTo(out);
-    out.signed(lentShard).varint(mayLendLater ? 1 : 0);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
     return out.toBytes();
   }
@@ -196,8 +184,6 @@ public final class Outcome {
       outcome.stragglers.add(Straggler.read(in));
     }
     outcome.times.readFrom(in);
-    outcome.lentShard = (int) in.signed();
-    outcome.mayLendLater = in.count() == 1;
     while (in.hasMore()) {
       outcome.payloads.add(new Payload(in.count(), in.bytes()));
     }

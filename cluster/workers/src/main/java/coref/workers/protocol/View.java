@@ -35,7 +35,6 @@ public final class View {
   public final List<PeerAddress> nodes;
   public final ExchangeSettings settings;
   private final int[] runners;
-  private final int[] secondHolders;
   private final int keyParts;
   private final int columns;
   private final int rows;
@@ -46,11 +45,9 @@ public final class View {
       List<PeerAddress> nodes,
       int rows,
       int[] runners,
-      int[] secondHolders,
       int keyParts,
       ExchangeSettings settings) {
     this.keyParts = keyParts;
-    this.secondHolders = secondHolders;
     this.id = id;
     this.nodes = nodes;
     this.rows = rows;
@@ -70,11 +67,6 @@ public final class View {
 
   public int runner(int shard) {
     return runners[shard];
-  }
-
-  /** Another node that has the shard's files; or else its runner. */
-  public int secondHolder(int shard) {
-    return secondHolders[shard];
   }
 
   public IntStream shardsOf(int node) {
@@ -118,7 +110,7 @@ public final class View {
     return leader(rowOf(from)) + to % columns;
   }
 
-  /** The others that a node may call: its relays, whom it passes on to, and its shards' holders. */
+  /** The others that a node may call: its relays, and whom it passes on to. */
   public IntStream neighbours(int node) {
     BitSet called = new BitSet();
     for (int other = 0; other < nodes.size(); other++) {
@@ -126,12 +118,6 @@ public final class View {
     }
     if (node == leader(rowOf(node))) {
       row(rowOf(node)).forEach(called::set);
-    }
-    for (int shard = 0; shard < runners.length; shard++) {
-      if (runners[shard] == node || secondHolders[shard] == node) {
-        called.set(runners[shard]);
-        called.set(secondHolders[shard]);
-      }
     }
     // Each node begins with its successor, so that they do not all call the same one first.
     return IntStream.range(1, nodes.size())
@@ -163,7 +149,6 @@ public final class View {
     nodes.forEach(node -> out.string(node.host()).varint(node.port()));
     out.varint(runners.length);
     IntStream.of(runners).forEach(out::varint);
-    IntStream.of(secondHolders).forEach(out::varint);
     return out.varint(keyParts).varint(rows).toBytes();
   }
 
@@ -176,8 +161,7 @@ public final class View {
       nodes.add(new PeerAddress(in.internedString(), in.count()));
     }
     int[] runners = IntStream.range(0, in.items()).map(shard -> in.count()).toArray();
-    int[] secondHolders = IntStream.of(runners).map(runner -> in.count()).toArray();
     int keyParts = in.count();
-    return new View(id, nodes, in.count(), runners, secondHolders, keyParts, settings);
+    return new View(id, nodes, in.count(), runners, keyParts, settings);
   }
 }

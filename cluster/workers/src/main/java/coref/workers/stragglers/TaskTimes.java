@@ -25,7 +25,6 @@ public final class TaskTimes {
   record Task(int shard, long millis, long cpuMillis) {}
 
   private final List<Task> tasks = new ArrayList<>();
-  private int lent;
 
   /** A task of under a millisecond is left out. */
   public void add(int shard, long nanos, long cpuNanos) {
@@ -37,16 +36,6 @@ public final class TaskTimes {
 
   public void add(TaskTimes others) {
     tasks.addAll(others.tasks);
-    lent += others.lent;
-  }
-
-  /** Counts a task that another node ran. Its time tells nothing of its shard's runner. */
-  public void addLent() {
-    lent++;
-  }
-
-  public boolean hasLent() {
-    return lent > 0;
   }
 
   List<Task> tasks() {
@@ -54,12 +43,11 @@ public final class TaskTimes {
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(lent).varint(tasks.size());
+    out.varint(tasks.size());
     tasks.forEach(task -> out.varint(task.shard).varint(task.millis).varint(task.cpuMillis));
   }
 
   public void readFrom(ByteReader in) {
-    lent += in.count();
     for (int left = in.items(); left > 0; left--) {
       tasks.add(new Task(in.count(), in.varint(), in.varint()));
     }
@@ -69,11 +57,7 @@ public final class TaskTimes {
   public void log(String stage, long millis, IntFunction<String> runnerOfShard) {
     if (millis >= MIN_LOGGED_MILLIS) {
       LOG.info(
-          "{} took {} ms, with {} tasks lent. Node ms (shard:ms/CPU ms): {}",
-          stage,
-          millis,
-          lent,
-          byNode(runnerOfShard));
+          "{} took {} ms. Node ms (shard:ms/CPU ms): {}", stage, millis, byNode(runnerOfShard));
     }
   }
 

@@ -30,7 +30,6 @@ class BatchesTest {
         IntStream.range(0, 4).mapToObj(node -> new PeerAddress("n" + node, 1)).toList(),
         2,
         runners,
-        runners,
         1,
         new ExchangeSettings(1, 1, OWN_PARCEL_BYTES, 1 << 20, 1 << 30));
   }

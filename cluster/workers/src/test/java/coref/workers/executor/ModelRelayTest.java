@@ -25,9 +25,7 @@ class ModelRelayTest {
   private int storageReads(Transport transport) throws IOException {
     List<PeerAddress> nodes =
         IntStream.range(0, 1000).mapToObj(i -> new PeerAddress("n", i)).toList();
-    View view =
-        new View(
-            new View.Id(1, 1, 1), nodes, 29, new int[0], new int[0], 1, ExchangeSettings.STANDARD);
+    View view = new View(new View.Id(1, 1, 1), nodes, 29, new int[0], 1, ExchangeSettings.STANDARD);
     AtomicInteger reads = new AtomicInteger();
     relays.clear();
     for (PeerAddress node : nodes) {

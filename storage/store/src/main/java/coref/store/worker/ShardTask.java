@@ -7,7 +7,6 @@ import coref.dataflow.Packet;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
-import coref.dataflow.TableSet;
 import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
@@ -24,17 +23,8 @@ import java.util.List;
 public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base)
     implements Serializable {
 
-  /**
-   * What the stage wrote, sent and counted, and how long that took.
-   *
-   * @param tablesRead the tables that this may depend on
-   */
-  public record Result(
-      StageWrites writes,
-      List<Packet> packets,
-      Counters counters,
-      long nanos,
-      TableSet tablesRead) {}
+  /** What the stage wrote, sent and counted, and how long that took. */
+  public record Result(StageWrites writes, List<Packet> packets, Counters counters, long nanos) {}
 
   /**
    * Runs the stage on this thread.
@@ -71,7 +61,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     EpochShard rows = new EpochShard(this, layers, earlier, budget);
     Counters counters = new Counters();
     List<Packet> sent = exchange(rows, received, budget, counters);
-    return new Result(rows.pack(), sent, counters, System.nanoTime() - start, rows.tablesRead());
+    return new Result(rows.pack(), sent, counters, System.nanoTime() - start);
   }
 
   /** The messages' buffers can be collected before the rows are packed. */
