@@ -1,6 +1,6 @@
 # Deleting lending, and the cluster's cache of replies
 
-**The problem.** Both were built on simulations and on counts, and neither had been timed with and without on real machines. Together they were 1,400 lines in the two most delicate places: a task's result, and a query's path. We kept each only if it gained 5%.
+**The problem.** Both were built on simulations and on counts, and neither had been timed with and without on real machines. Together they were 1,800 lines with their tests, in the two most delicate places: a task's result, and a query's path. We kept each only if it gained 5%.
 
 **The method.** 32 real nodes held 64 million mentions, and a day had 1.92 million. Five had two cores, and their tasks took 0.73 to 1.41 times the median one's CPU. The build was `c8126c1ce`, with a patch that switched a mechanism off while a file existed. So the same warm processes took turns, in the order on, off, on, on, off, off.
 
