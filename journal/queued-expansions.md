@@ -59,4 +59,4 @@ The last row also has [the routing by signatures](offers-that-seldom-gain.md). T
 
 **What it costs.** A party hidden in a sub-entity of 10,000 mentions now needs a mention that shares 12 nats with it, or 26 without a date or an identifier. We have not timed this on real nodes.
 
-**Since then,** a snapshot [is not called settled](bugs/accuracy/settled-with-a-false-merge.md) while expansions are queued, and the delays above are shorter.
+**Since then,** a snapshot [is not called settled](bugs/accuracy/settled-with-a-false-merge.md) while expansions are queued, and the delays above are shorter. A day now [does its expansions itself](expansions-within-the-rounds.md), and only small epochs queue.

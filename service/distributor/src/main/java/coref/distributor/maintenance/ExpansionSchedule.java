@@ -20,7 +20,7 @@ public final class ExpansionSchedule {
     NOTHING(Duration.ofMillis(500)),
     /** Counted from the last burst too, whose late requests are no feed. */
     FEED(Duration.ofSeconds(30)),
-    /** A day, or more. Days that follow each other share one expansion of each entity. */
+    /** A batch. Small ones in a row share an expansion, and a large one takes the queue anyway. */
     BURST(Duration.ofMinutes(10));
 
     private final long nanos;
