@@ -68,3 +68,6 @@ They could wait for the next refit, as names do. We did not build that, since [t
 | Leaving out the revisions whose summary is the same | Under 2% are |
 | Fewer barriers | Each of the search's carries mail that the next stage needs. We found none to fuse |
 | Fewer offers | 43% come from a lone mention with one shared key, but 2% of those gain, and they are a fifth of the scoring. [Trading those](offers-that-seldom-gain.md) was tried before |
+
+**`resolve` still misses half of Splink's CPU.** In one run of `bench/compare` on a million (seed 5531, four threads, a busy machine) it took 73 CPU-seconds and Splink 113. That is 0.65, where 0.4.0 had 0.61.
+Of its Java samples, summarizing has 29%, the first sampling 17%, the fit 12% and scoring 10%.
