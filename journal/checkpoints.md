@@ -25,6 +25,8 @@ Only the last was built. The others were ruled out by reading the code, and have
 
 Nothing repairs unpublished files, so a checkpoint can be why attempts fail. Checking its files first was the first idea, but a node that restarts looks like one that is lost. So it is dropped after three failures that have lasted as long as its steps took, which at most doubles the delay. A lack of disk or memory drops it at once, since the next attempt may then choose fewer copies or smaller slices.
 
+A checkpoint that kills whoever uses it leaves no failure behind, so takeovers are counted too, before any step is read. The 13th in a row without a finished step or a recorded failure drops it. Two rolling restarts make at most ten.
+
 ## What it gives and costs
 
 `SnapshotRebuilderTest` and `StagedRestoreTest` end the distributor after every pass or two. The work then takes exactly as many passes as without a fault, and gives the same answers. The cases `rebuild-outlasts-its-distributor` and `restore-outlasts-its-kills` kill real ones.
