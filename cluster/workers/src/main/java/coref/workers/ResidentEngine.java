@@ -247,8 +247,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   private ShardRunners assign(Map<String, PeerAddress> present, int shards) {
-    Set<PeerAddress> unwell = slowOrCold(present.values());
-    Set<PeerAddress> spared = new HashSet<>(unwell);
+    Set<PeerAddress> spared = new HashSet<>(slowOrCold(present.values()));
     present.values().stream().filter(it -> isTooSlow(it, present.size())).forEach(spared::add);
     List<List<String>> able = new ArrayList<>();
     List<List<String>> candidates = new ArrayList<>();
@@ -268,8 +267,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
       candidates.add(
           usual.isEmpty() ? List.of(Iterables.getFirst(chosen, "#" + able.size())) : usual);
       needed.addAll(chosen);
-      // One that is merely slower still runs the shard sooner than another could fetch it.
-      Stream<String> standbys = all.stream().filter(id -> !unwell.contains(present.get(id)));
+      // One that is merely slower or cold still runs the shard sooner than another could fetch it.
+      Stream<String> standbys = all.stream().filter(id -> !isStarvedOrImpaired(present.get(id)));
       able.add(Stream.concat(chosen.stream(), standbys).toList());
     }
     List<List<PeerAddress>> holders =

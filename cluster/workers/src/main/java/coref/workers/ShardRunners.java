@@ -114,13 +114,20 @@ final class ShardRunners {
             shard -> otherHolders(shard).stream().mapToDouble(node -> 1 / costOf(node)).sum());
     Map<Integer, PeerAddress> takers = new LinkedHashMap<>();
     for (int shard : shards.boxed().sorted(byChoice).toList()) {
-      List<PeerAddress> able = otherHolders(shard);
+      List<PeerAddress> able = withoutNeedlessStandbys(otherHolders(shard));
       PeerAddress taker =
           Collections.min(able.isEmpty() ? nodes() : able, Comparator.comparingDouble(time));
       takers.put(shard, taker);
       taken.add(taker);
     }
     return takers;
+  }
+
+  /** A standby does not join merely because it has no shards: it may be slower than is known. */
+  private List<PeerAddress> withoutNeedlessStandbys(List<PeerAddress> able) {
+    List<PeerAddress> active = able.stream().filter(loads::containsKey).toList();
+    double least = able.stream().mapToDouble(this::costOf).min().orElse(0);
+    return active.stream().anyMatch(node -> costOf(node) <= least) ? active : able;
   }
 
   private List<PeerAddress> otherHolders(int shard) {
@@ -131,10 +138,10 @@ final class ShardRunners {
   }
 
   private double costOf(PeerAddress node) {
-    double least = leftOutBefore.contains(node) ? WorkerRegistry.MIN_SLOWNESS_IF_UNWELL : 0;
+    double unknown = leftOutBefore.contains(node) ? WorkerRegistry.MIN_SLOWNESS_IF_UNWELL - 1 : 0;
     return loads.containsKey(node)
         ? slowness.applyAsDouble(node)
-        : STANDBY_FACTOR * Math.max(least, slowness.applyAsDouble(node));
+        : STANDBY_FACTOR * (slowness.applyAsDouble(node) + unknown);
   }
 
   private int loadOf(PeerAddress node) {

@@ -45,8 +45,10 @@ final class WorkerRegistry {
   /** A worker is told its slowness again once that has changed by this share. */
   private static final double MAX_SLOWNESS_ERROR = 0.1;
 
-  /** For a node that is cold, stalls or is impaired, which its tasks' times may not show. */
+  /** For a node that has starved or is impaired, which its tasks' times may not show. */
   static final double MIN_SLOWNESS_IF_UNWELL = 4;
+
+  private static final double MIN_SLOWNESS_IF_SPARED = 2;
 
   /**
    * @param since when the distributor first heard of it, without a break
@@ -165,8 +167,10 @@ final class WorkerRegistry {
 
   /** How long it would take for a task now, against a usual node. */
   synchronized double slownessNow(PeerAddress node) {
-    boolean unwell = asksToBeSpared(node) || impaired.containsKey(node) || drops.isSlow(node);
-    return Math.max(unwell ? MIN_SLOWNESS_IF_UNWELL : 0, speeds.current(nameOf(node)));
+    boolean unwell = impaired.containsKey(node) || drops.isSlow(node);
+    double least =
+        unwell ? MIN_SLOWNESS_IF_UNWELL : asksToBeSpared(node) ? MIN_SLOWNESS_IF_SPARED : 0;
+    return Math.max(least, speeds.current(nameOf(node)));
   }
 
   /** See {@link Heartbeat.Reply}. */

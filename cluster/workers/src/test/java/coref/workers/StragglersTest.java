@@ -210,6 +210,41 @@ class StragglersTest {
   }
 
   @Test
+  void aSuccessorPrefersAColdHolderToOneThatHasStarved() {
+    List<NodeAddress> third = List.of(new NodeAddress("n6", 7000));
+    cluster.plan = new ReplicaPlan(1, List.of(), Collections.nCopies(SHARDS, third), false);
+    Node slow = cluster.nodes.get(1);
+    slow.slowness = 200;
+    cluster.nodes.get(6).cold = true;
+    engine.keepForSuccessor(new EpochInput(0, List.of(Cut.EMPTY), 0, 0, 0));
+    cluster.begin(engine).run(new Scatter(0, 5, 16, true, false));
+    cluster.distributor.kill();
+    cluster.nodes.get(0).process.kill();
+
+    engine = cluster.elect();
+    engine.keepForSuccessor(engine.unfinished().orElseThrow());
+    EpochWorkers attempt = cluster.begin(engine);
+    attempt.run(new Scatter(0, 5, 16, true, false));
+
+    assertThat(attempt.reports().get(0).millis()).isLessThan(2000);
+    assertThat(cluster.nodes.get(6).tasksRun).isPositive();
+  }
+
+  @Test
+  void aNodeThatAsksToBeSparedTakesNoShardThatABusyHolderCanTake() {
+    cluster = new SimulatedCluster(1, NODES, 8 * SHARDS, folder);
+    List<NodeAddress> third = List.of(new NodeAddress("n6", 7000), new NodeAddress("n7", 7000));
+    cluster.plan = new ReplicaPlan(1, List.of(), Collections.nCopies(8 * SHARDS, third), false);
+    cluster.nodes.get(1).cold = true;
+    EpochWorkers attempt = cluster.begin(cluster.elect());
+    attempt.run(new Scatter(0, 5, 16, true, false));
+    cluster.nodes.get(0).process.kill();
+    attempt.run(new Scatter(1, 5, 16, true, false));
+
+    assertThat(cluster.nodes.get(1).tasksRun).isZero();
+  }
+
+  @Test
   void oneLongStageDoesNotMakeANodeSlow() {
     cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(3).toNanos());
     tasksOfAStage(20);
