@@ -53,10 +53,12 @@ On three local nodes with 200,000 mentions, beside a feed, `--wait` ended so man
 
 | mentions sent | 20,000 | 20,000 | 5,000 | 100 | 100 |
 | --- | --- | --- | --- | --- | --- |
-| before | 1 | 0 | 2 | 3 | 2 |
+| 12 shards, before | 1 | 0 | 2 | 3 | 2 |
 | after | 0 | 0 | 0 | 1 | 1 |
+| 64 shards, before | 3 | 3 | 2 | 0 | 1 |
+| after | 0 | 0 | 0 | 0 | 0 |
 
-"After" also has the change by which a large day does its own expansions. A small file's epoch begins before its client polls, and may be a short one.
+"After" also has the change by which a large day does its own expansions. One run each. A small file's epoch may begin before its client polls, and then be a short one.
 
 Receipts are looked up four requests at a time. A shard skips from one bucket with a conflict to the next, where it scanned one bucket for each mention.
 
