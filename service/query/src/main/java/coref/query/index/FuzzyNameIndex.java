@@ -207,11 +207,12 @@ public final class FuzzyNameIndex {
       SoundFilter bySound) {
     /** Returns whether it read all that it had to, as the next methods do. */
     boolean readLetters(int most) {
-      boolean complete = scan(NameAnchors.rangesLike(indexKey, name), most);
       // A typo may be anywhere in a word, so try the whole anchor. Most are short enough for that.
       List<String> partners = NameAnchors.partners(indexKey, name);
       List<String> like = partners.stream().flatMap(it -> NameWords.synonyms(it).stream()).toList();
-      if (!like.isEmpty() && !scan(PrefixRange.everywhere(like), MAX_BROWSED)) {
+      boolean browsed = like.isEmpty() || scan(PrefixRange.everywhere(like), MAX_BROWSED);
+      boolean complete = scan(NameAnchors.rangesLike(indexKey, name), most);
+      if (!browsed) {
         for (String partner : partners) {
           complete &= scan(NameIndexKey.rangesOfTypos(partner), most);
         }

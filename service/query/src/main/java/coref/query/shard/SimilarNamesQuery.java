@@ -1,11 +1,13 @@
 package coref.query.shard;
 
+import coref.dataflow.RowReader;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.query.index.FuzzyNameIndex;
 import coref.query.index.NameIndexKey;
+import coref.query.names.RecordedScan;
 import coref.query.names.SearchName;
 import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
@@ -77,10 +79,11 @@ public record SimilarNamesQuery(
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
+    RowReader rows = new RecordedScan(shard.rows(), key());
     FuzzyNameIndex.Similar similar =
         most == 0
             ? new FuzzyNameIndex.Similar(Long2IntMaps.EMPTY_MAP, true)
-            : FuzzyNameIndex.findSimilar(shard.rows(), indexKey, name, types, most);
+            : FuzzyNameIndex.findSimilar(rows, indexKey, name, types, most);
     List<NameMatch> best =
         similar.scores().long2IntEntrySet().stream()
             .map(
@@ -91,9 +94,7 @@ public record SimilarNamesQuery(
     out.varint(best.size());
     best.forEach(match -> out.fixed64(match.list).varint(match.score));
     List<SearchName> names =
-        nearest == 0
-            ? List.of()
-            : FuzzyNameIndex.findNearest(shard.rows(), indexKey, name, types, nearest);
+        nearest == 0 ? List.of() : FuzzyNameIndex.findNearest(rows, indexKey, name, types, nearest);
     out.varint(names.size());
     names.forEach(other -> write(other, out));
     out.varint(similar.complete() && best.size() == similar.scores().size() ? 1 : 0);
