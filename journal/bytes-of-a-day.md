@@ -2,7 +2,7 @@
 
 **The problem.** A node sends several KB for a day's mention of 250 bytes, and on [real one-core machines](where-the-time-goes.md) a byte that is sent and received costs 24 ns. Among 500 nodes `WriteSegments` took 8 s of a day's 92, before [the third copy](a-third-copy-in-the-reserve.md) was added.
 
-**The outcome.** We found no way to send fewer bytes that pays. Half of the segments' bytes are now written and copied earlier, while nodes wait at barriers.
+**The outcome.** We found no way to send fewer bytes that pays. Half of the segments' bytes are now written and copied earlier, while nodes wait at barriers. That shortened a day of 36 s on twelve real nodes by about 1 s.
 
 ## The table
 
@@ -85,7 +85,9 @@ Four local nodes, each pinned to a core of a busy VM, with days of 108,000 in tu
 
 **That shows a shorter last stage, and no gain beyond the noise.** Four like nodes hardly wait.
 
-MEASURED
+**Twelve real nodes** of one core, with 3 million mentions each and a feed, ran days with and without it in turn (`67664fb23`). The stages from `EmitIndexDeltas` on took **8.5, 9.6 and 8.9 s with it, and 9.4, 9.8 and 11.9 without.** The medians differ by 0.9 s, and the ranges overlap.
+
+Three pairs on sixteen local nodes of a quiet VM told nothing: their second day began a refit, and three of the six runs passed our time limit. Those stages took 5.5 and 6.0 s without and 4.2 with, but that run's other stages were a tenth quicker too.
 
 A throwaway model of uneven nodes had the four stages' median times among 500. It charges a copy's receiver at once, even in the middle of its tasks. These are not measurements:
 
@@ -110,12 +112,20 @@ The larger index of 0.5.0 made [searches dearer](one-way-to-candidates.md#what-i
 | and an anchor's rows are read once for all ranges (`RecordedScan`) | 1,193, 1,279 | 1,171, 1,259 |
 | and fewer words are run together, and minor ones are ruled out first | the same; removed | the same |
 
-An earlier pair showed only 2 to 6% for the second row. Answers are the same, byte for byte.
+An earlier pair showed only 2 to 6% for the second row. Answers are the same, byte for byte, also those to some 22,000 screenings and searches through the gateway.
 
-WHOLE
+The whole of `coref serve`, with the OFAC list beside that million, in ms of CPU. The three ran side by side, and these are the medians of three to six rounds. The last column also has other changes to the search for names.
+
+| | 0.4.0 | `c8126c1ce` | now |
+| --- | --- | --- | --- |
+| a row screened within the list | 9.2 | 8.4 | 8.0 |
+| a row screened without a filter | 3.3 | 5.6 | 5.2 |
+| a search for similar names | 1.8 | 2.8 | 2.7 |
+
+**So the aim of 1.5 times the CPU is still missed** for a screening without a filter, at 1.57, and a search is just at it.
 
 What is left of the difference is work that finds more: a screening scores more candidates, and reads their aliases. Of the shards' time, a quarter decompresses blocks, one for each anchor and layer.
 
 **Plain queries are no dearer.** On four local nodes the mix of look-ups and exact searches had a p50 of 10.0 ms in 0.4.0 and 8.8 in `c8126c1ce` during two days, and 4.0 in both while idle (one run each). So we could not repeat [the slower p50](cost-of-0.5.0.md), and do not know its cause.
 
-**The index's stages did not get cheaper.** The lexicon takes 9.4 of their 43 µs: 3.6 to find a new name's anchors, 2.4 to read blocks, 1.2 to probe filters, and the rest in small parts.
+**The index's stages did not get cheaper.** On those real nodes `UpdateQueryIndex` and `IndexSharedTerms` take 1.4 s more than in 0.4.0. The lexicon takes 9.4 of their 43 µs: 3.6 to find a new name's anchors, 2.4 to read blocks, 1.2 to probe filters, and the rest in small parts.
