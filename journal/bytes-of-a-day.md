@@ -112,7 +112,7 @@ The larger index of 0.5.0 made [searches dearer](one-way-to-candidates.md#what-i
 | and an anchor's rows are read once for all ranges (`RecordedScan`) | 1,193, 1,279 | 1,171, 1,259 |
 | and fewer words are run together, and minor ones are ruled out first | the same; removed | the same |
 
-An earlier pair showed only 2 to 6% for the second row. Answers are the same, byte for byte, also those to some 22,000 screenings and searches through the gateway.
+An earlier pair showed only 2 to 6% for the second row. Answers are the same, byte for byte, also those to 24,000 screenings and searches through the gateway.
 
 The whole of `coref serve`, with the OFAC list beside that million, in ms of CPU. The three ran side by side, and these are the medians of three to six rounds. The last column also has other changes to the search for names.
 
