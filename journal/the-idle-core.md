@@ -16,7 +16,7 @@ The limit for this work is those three stages without their computing: about 2.3
 
 **An amendment travels with its stage** (`ModelAmendment`). On 12 real nodes, tasks with 14 ms of CPU took 400 ms while the whole new model came along the row. A worker now adds the values to the model that it has. It still reads the stored model if it misses that stage.
 
-**The index's tables are prefetched from the first round's sampling on,** and not from the index's first stage, which no longer takes long enough to hide it.
+**The index's tables are prefetched from the first round's sampling on,** by a thread that gives way to tasks. What is left when the index's first stage begins is read beside it, as all was before.
 
 ## Measured
 
@@ -31,9 +31,20 @@ Four local one-core nodes, pinned, on a busy machine. They held 2.3 to 3.7 milli
 
 - **Early cuts gain nothing measurable here.** This day is read in 0.35 s, which the 0.6 s of waiting for late requests hid already. They are what lets the cache begin: a day that was sent in one second found 4 to 17% of its summaries and 76 to 100% of the index's entries, and one sent in 12 s found 91 to 100% and all. On real nodes the reading takes 2 to 4.5 s.
 - **D is within the noise of C,** with a model of 0.4 MB on loopback. It stays for the real nodes' figure above, and for models of several MB. Its gain there is not timed.
-- **The earlier prefetch is not timed.** These nodes have all files in the page cache. It has to go again if real nodes read more from their disks for it.
+- **The earlier prefetch is not timed here,** since these nodes have all files in the page cache.
 
-**One epoch for a slow day lost here.** Sent over 12 s, a day took 19.3, 19.2 and 18.3 s from its first byte, and in two epochs 18.6, 17.8 and 16.8. The first of two epochs overlaps the sending, and a second costs these nodes only about 1.5 s besides its mentions. On real nodes it cost 14 to 22 s, so there one epoch should win until the sending takes about 30 s. That is an estimate.
+**On 12 real nodes** with 3 million mentions each, a day of 1.08 million arrived in about 3 s. These are ranges over four days of `c8126c1ce` and six of `67664fb23`, on other machines and with other work in between. They include a feed's epochs, above all in the first row.
+
+| s, the median node; the last | before | after |
+| --- | --- | --- |
+| reading, in all its parts, of which the first now overlaps the sending | 2.0 to 3.0; 3.0 to 6.9 | 2.1 to 2.5; 2.8 to 3.6 |
+| `SummarizeMentionsStage` | 2.2 to 2.3; 2.4 to 3.1 | 1.0 to 1.6; 2.0 to 2.3 |
+| the index's first stage | 2.8 to 3.2; 3.5 to 4.3 | 1.4 to 1.6; 1.8 to 2.9 |
+| `SampleSuperEntitiesStage` | 0.5 to 0.6; 0.8 to 1.2 | **1.1 to 1.4; 1.4 to 2.2** |
+
+In the last two days the cores were idle for at most 7% of reading and summarizing, so the last node found few summaries. **We had wrongly expected the earlier prefetch to fall into the waits by itself.** It had the tasks' priority, and the last row suggests that it only moved about 0.7 s from one stage to another. Hence the thread that gives way, whose gain is not measured. Nor is whether a node now reads more from its disk.
+
+**One epoch for a slow day lost on the local nodes.** Sent over 12 s, a day took 19.3, 19.2 and 18.3 s from its first byte, and in two epochs 18.6, 17.8 and 16.8. The first of two epochs overlaps the sending, and a second costs these nodes only about 1.5 s besides its mentions. On real nodes it cost 14 to 22 s, so there one epoch should win until the sending takes about 30 s. That is an estimate.
 
 With its distributor killed between two parts, a day was one epoch on both tries, and its successor took over all four stages. `SlowDayTest` does that at three points, and finds the same rows as after one reading. `EpochDigestTest` has the same digests with the cache empty, half full and full.
 

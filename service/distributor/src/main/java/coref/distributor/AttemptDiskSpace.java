@@ -1,7 +1,6 @@
 package coref.distributor;
 
 import coref.dataflow.Precomputations;
-import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
@@ -12,7 +11,6 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.attach.EarlySummaries;
-import coref.inference.superentities.SuperEntityMember;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
@@ -82,15 +80,9 @@ final class AttemptDiskSpace {
             workers,
             base.epoch() + 1,
             base.resolution().generation(),
-            AttemptDiskSpace::leadsToIndex,
+            QueryIndex::begins,
             precomputations())
         : workers;
-  }
-
-  /** A dozen barriers with little work lie between the first round's sampling and the index. */
-  private static boolean leadsToIndex(Stage stage) {
-    return stage.channels().read().contains(SuperEntityMember.CHANNEL.name())
-        || QueryIndex.begins(stage);
   }
 
   /** None in the search for a mention that makes the epoch fail, which only tasks may read. */

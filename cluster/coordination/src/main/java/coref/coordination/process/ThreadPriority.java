@@ -58,6 +58,11 @@ public enum ThreadPriority {
    */
   PRECOMPUTING(10),
 
+  /**
+   * A tenth of the core beside a task. It is nearly always in the kernel, and stops no collection.
+   */
+  PREFETCHING_AHEAD(15),
+
   /** A twelfth of the core beside a task. */
   BACKGROUND_COMPILER(16),
 

@@ -3,8 +3,10 @@ package coref.coordination.process;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import coref.common.ThreadPools;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -47,12 +49,15 @@ public final class WorkerPriority {
     }
   }
 
-  /** Call it before work that no stage waits for. */
-  public static void applyToIdleThread() {
-    if (!APPLIED.get()) {
-      APPLIED.set(true);
-      ThreadPriority.PRECOMPUTING.applyToThisComputingThread();
-    }
+  /** Threads for work that no stage waits for yet. */
+  public static ThreadFactory yieldingThreads(String name, ThreadPriority priority) {
+    return work ->
+        ThreadPools.background(name)
+            .newThread(
+                () -> {
+                  priority.applyToThisComputingThread();
+                  work.run();
+                });
   }
 
   /** Call it before each task. It is cheap when there is nothing to change. */

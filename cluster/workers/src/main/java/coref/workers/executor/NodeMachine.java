@@ -5,6 +5,7 @@ import coref.common.ThreadPools;
 import coref.coordination.process.StallMeter;
 import coref.coordination.process.StealMeter;
 import coref.coordination.process.TaskWatchdog;
+import coref.coordination.process.ThreadPriority;
 import coref.coordination.process.WorkerPriority;
 import coref.dataflow.Packet;
 import coref.rpc.RpcClient.PeerAddress;
@@ -61,7 +62,16 @@ final class NodeMachine implements Machine {
     coreCount = cores;
     this.budget = budget;
     this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
-    idleThreads = Executors.newFixedThreadPool(cores, ThreadPools.background("idle"));
+    idleThreads =
+        Executors.newFixedThreadPool(
+            cores, WorkerPriority.yieldingThreads("task-ahead", ThreadPriority.PRECOMPUTING));
+    environment
+        .segments()
+        .prefetcher()
+        .setYieldingThread(
+            Executors.newSingleThreadExecutor(
+                WorkerPriority.yieldingThreads(
+                    "prefetch-ahead", ThreadPriority.PREFETCHING_AHEAD)));
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
     timer.prestartCoreThread();
@@ -89,12 +99,7 @@ final class NodeMachine implements Machine {
 
   @Override
   public Executor idleThreads() {
-    return work ->
-        idleThreads.execute(
-            () -> {
-              WorkerPriority.applyToIdleThread();
-              work.run();
-            });
+    return idleThreads;
   }
 
   @Override

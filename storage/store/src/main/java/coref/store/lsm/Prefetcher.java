@@ -42,6 +42,7 @@ public final class Prefetcher {
   private record Request(FileRange range, int readings) {}
 
   private final Executor thread;
+  private volatile Executor yieldingThread;
   private final ObjIntConsumer<FileRange> reader;
   private final long maxBytes;
   private final NavigableMap<Integer, Deque<FileRange>> byRank = new TreeMap<>();
@@ -62,26 +63,46 @@ public final class Prefetcher {
    */
   Prefetcher(Executor thread, ObjIntConsumer<FileRange> reader, long maxBytes) {
     this.thread = thread;
+    this.yieldingThread = thread;
     this.reader = reader;
     this.maxBytes = maxBytes;
   }
 
+  /** Gives it a thread that leaves the core to tasks, for {@link #requestAhead}. */
+  public void setYieldingThread(Executor yielding) {
+    yieldingThread = yielding;
+  }
+
   /** Lower ranks are read first, whichever shard has asked. Another wave ends the last one's. */
   public void request(Wave of, int rank, Collection<FileRange> ranges) {
-    synchronized (this) {
-      if (!of.equals(wave)) {
-        wave = of;
-        bytesLeft = maxBytes;
-        byRank.clear();
-      }
-      byRank.computeIfAbsent(rank, absent -> new ArrayDeque<>()).addAll(ranges);
+    add(of, rank, ranges);
+    hurry();
+  }
+
+  /** The same, but until {@link #hurry} they are read mostly while the node waits for others. */
+  public void requestAhead(Wave of, int rank, Collection<FileRange> ranges) {
+    add(of, rank, ranges);
+    yieldingThread.execute(this::readAll);
+  }
+
+  /** Has all that is left read beside the tasks. */
+  public void hurry() {
+    thread.execute(this::readAll);
+  }
+
+  private synchronized void add(Wave of, int rank, Collection<FileRange> ranges) {
+    if (!of.equals(wave)) {
+      wave = of;
+      bytesLeft = maxBytes;
+      byRank.clear();
     }
-    thread.execute(
-        () -> {
-          for (Request next = next(); next != null; next = next()) {
-            reader.accept(next.range, next.readings);
-          }
-        });
+    byRank.computeIfAbsent(rank, absent -> new ArrayDeque<>()).addAll(ranges);
+  }
+
+  private void readAll() {
+    for (Request next = next(); next != null; next = next()) {
+      reader.accept(next.range, next.readings);
+    }
   }
 
   private synchronized Request next() {

@@ -12,9 +12,11 @@ import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
+import coref.inference.superentities.SuperEntityMember;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.Prefetcher;
 import coref.store.segment.Layer;
+import coref.store.segment.Layer.FileRange;
 import coref.store.snapshot.TableFamily;
 import java.util.Comparator;
 import java.util.List;
@@ -25,28 +27,36 @@ import java.util.function.Predicate;
  * touches nearly every page of all but the text and the logs of changes.
  *
  * <p>The first stage asks for the tables of the search. Those of the query index would push them
- * out of a small cache, and be gone again before their turn. So they wait until the search has done
- * most of its reading, and its short stages leave the cores time.
+ * out of a small cache, and be gone again before their turn. So they wait for the first round's
+ * sampling. From then on they are read in the waits between the search's short stages, and what is
+ * left of them beside the index's first stage, which reads none.
  *
  * <p>The first stage also schedules the pass's {@link Precomputations}.
  */
 public final class PrefetchingWorkers implements Workers {
+  private enum Step {
+    SEARCH,
+    INDEX_AHEAD,
+    INDEX
+  }
+
   private final Workers workers;
   private final long epoch;
   private final int generation;
-  private final Predicate<Stage> leadsToIndex;
+  private final Predicate<Stage> beginsIndex;
   private final List<Computation> ahead;
-  private boolean searchRequested;
-  private boolean indexRequested;
+
+  /** Null before the first stage. */
+  private Step step;
 
   public PrefetchingWorkers(
       Workers workers,
       long epoch,
       int generation,
-      Predicate<Stage> leadsToIndex,
+      Predicate<Stage> beginsIndex,
       List<Computation> ahead) {
     this.ahead = ahead;
-    this.leadsToIndex = leadsToIndex;
+    this.beginsIndex = beginsIndex;
     this.workers = workers;
     this.epoch = epoch;
     this.generation = generation;
@@ -59,17 +69,26 @@ public final class PrefetchingWorkers implements Workers {
 
   @Override
   public Counters run(Stage stage) {
-    if (!searchRequested) {
-      searchRequested = true;
-      return workers.run(
-          new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false, ahead));
+    Step next = stepWith(stage);
+    if (next == step) {
+      return workers.run(stage);
     }
-    if (!indexRequested && leadsToIndex.test(stage)) {
-      indexRequested = true;
-      return workers.run(
-          new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true, List.of()));
+    boolean requests = step != Step.INDEX_AHEAD;
+    step = next;
+    return workers.run(
+        new PrefetchingStage(
+            stage, epoch, generation, step, requests, step == Step.SEARCH ? ahead : List.of()));
+  }
+
+  private Step stepWith(Stage stage) {
+    if (step == null) {
+      return Step.SEARCH;
     }
-    return workers.run(stage);
+    if (beginsIndex.test(stage)) {
+      return Step.INDEX;
+    }
+    boolean samples = stage.channels().read().contains(SuperEntityMember.CHANNEL.name());
+    return step == Step.SEARCH && samples ? Step.INDEX_AHEAD : step;
   }
 
   /** Of these tables, those of the search or of the query index, in the order of their use. */
@@ -97,23 +116,38 @@ public final class PrefetchingWorkers implements Workers {
         || table.equals(InferenceTables.ID_HISTORIES);
   }
 
+  /**
+   * @param requests false if the step's tables were requested ahead
+   */
   private record PrefetchingStage(
-      Stage stage, long epoch, int generation, boolean ofIndex, List<Computation> ahead)
+      Stage stage, long epoch, int generation, Step step, boolean requests, List<Computation> ahead)
       implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Prefetcher prefetcher = TaskEnvironment.current().segments().prefetcher();
-      List<Layer> layers = ((EpochShard) shard).published();
-      List<Table> tables = wanted(new LayerStack(layers).tables(), generation, ofIndex);
-      for (int rank = 0; rank < tables.size(); rank++) {
-        int table = tables.get(rank).id();
-        prefetcher.request(
-            new Prefetcher.Wave(epoch, /* reused= */ !ofIndex),
-            rank,
-            layers.stream().flatMap(it -> it.rangeOf(table).stream()).distinct().toList());
+      if (requests) {
+        request(((EpochShard) shard).published(), prefetcher);
+      } else {
+        prefetcher.hurry();
       }
       ahead.forEach(Precomputations.current()::schedule);
       stage.run(shard, exchange, counters);
+    }
+
+    private void request(List<Layer> layers, Prefetcher prefetcher) {
+      boolean ofIndex = step != Step.SEARCH;
+      List<Table> tables = wanted(new LayerStack(layers).tables(), generation, ofIndex);
+      Prefetcher.Wave wave = new Prefetcher.Wave(epoch, /* reused= */ !ofIndex);
+      for (int rank = 0; rank < tables.size(); rank++) {
+        int table = tables.get(rank).id();
+        List<FileRange> ranges =
+            layers.stream().flatMap(it -> it.rangeOf(table).stream()).distinct().toList();
+        if (step == Step.INDEX_AHEAD) {
+          prefetcher.requestAhead(wave, rank, ranges);
+        } else {
+          prefetcher.request(wave, rank, ranges);
+        }
+      }
     }
 
     @Override

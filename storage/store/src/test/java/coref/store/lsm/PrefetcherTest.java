@@ -47,6 +47,21 @@ class PrefetcherTest {
     assertThat(read).containsExactly("a", "b", "c", "profiles");
   }
 
+  @Test
+  void whatIsRequestedAheadWaitsForTheYieldingThreadUntilItIsUrgent() {
+    List<Runnable> yielding = new ArrayList<>();
+    prefetcher.setYieldingThread(yielding::add);
+    prefetcher.requestAhead(
+        new Prefetcher.Wave(7, false), 0, List.of(new FileRange(Path.of("profiles"), 5, 15)));
+    assertThat(waiting).isEmpty();
+
+    prefetcher.hurry();
+    waiting.forEach(Runnable::run);
+    assertThat(read).containsExactly("profiles");
+    assertThat(yielding).hasSize(1).allSatisfy(Runnable::run);
+    assertThat(read).hasSize(1);
+  }
+
   private void request(long epoch, int rank, String file) {
     prefetcher.request(
         new Prefetcher.Wave(epoch, true), rank, List.of(new FileRange(Path.of(file), 5, 15)));
