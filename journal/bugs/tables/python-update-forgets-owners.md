@@ -1,6 +1,6 @@
 # An update of a register that the Python client sent dropped owners
 
-**Found by** the testers of the registers' formats.
+**Found by** the testers' report on sources.
 
 **It showed** with a delta of FollowTheMoney, and with a file of BODS that had only the new statement: the company lost its owner.
 
