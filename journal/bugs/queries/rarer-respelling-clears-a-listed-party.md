@@ -17,6 +17,8 @@
 
 The rules were written with these rows in view, so Hungarian and Romanian are no longer held out. As many strangers as before have a `name_score` of 70: 89 of 1,925.
 
+**Cost.** 20,000 generated names get 1,903 guesses for 1,646, and making them takes 3.4 µs a name for 1.2. In three alternating runs on a busy machine, the median CPU of a row was 1.75 ms for 1.67 within the list, 1.29 for 1.31 without a filter, and 1.33 for 1.32 in a search. Single rounds differ by a quarter.
+
 **Still missed:** the Romanian "ci" before a consonant (Bicicov), the Portuguese "x", and a lone surname whose English spelling mixes the rules of two languages.
 
 **Test.** The case of this name, and `SimilarNamesTest`.
