@@ -46,7 +46,8 @@ import java.util.stream.Stream;
  * if it <i>surges</i>: most of its mentions have come at more than {@link #BACKGROUND_RATE}, by a
  * cumulative sum (CUSUM) test. Other identifiers are reported together, {@linkplain
  * #BATCHES_PER_DOUBLING now and then}. Other names wait for the next refit, which summarizes all
- * mentions anyway: see {@link #underrated}.
+ * mentions anyway: see {@link #underrated}. So does a contact that {@linkplain #growsInStep grows
+ * in step} with the corpus, unless it doubles first.
  *
  * @param modelToCheck null if this pass does not amend the model
  * @param before the size of the corpus before this epoch
@@ -69,6 +70,12 @@ public record DetectCommonValuesStage(
 
   /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
   private static final double BACKGROUND_RATE = 1e-5;
+
+  /** A contact grows in step if an epoch adds at most this share to its mentions. */
+  private static final double MAX_GROWTH_IN_STEP = 0.25;
+
+  /** That may also be at most so many times the corpus's growth. A sample's count is noisy. */
+  private static final int MAX_PACE_IN_STEP = 8;
 
   /** By all shards together, at one time. The others are reported when they are next used. */
   private static final int MAX_REPORTED = 20_000;
@@ -100,11 +107,16 @@ public record DetectCommonValuesStage(
   /**
    * A value's row.
    *
-   * @param lowest the least that its {@link #surplus} has been, at most 0. It is kept only for a
-   *     value that the model underrates, which spares the other rows a write in each epoch
-   * @param identifier known only beside {@code lowest}, after which a further byte says so
+   * @param lowest the least that its {@link #surplus} has been, counted from 0, or from when a
+   *     contact was first seen to grow in step. It is kept only for a value that the model
+   *     underrates, which spares the other rows a write in each epoch
+   * @param identifier known only beside {@code lowest}, after which a further byte says so, or that
+   *     a contact's {@code lowest} is positive
    */
   private record History(ValueSketch sample, OptionalLong lowest, boolean identifier) {
+    private static final int IDENTIFIER = 1;
+    private static final int POSITIVE = 2;
+
     static History fromRow(byte[] row) {
       ValueSketch sample = new ValueSketch();
       int end = row == null ? 0 : ValueSketch.lengthIn(row);
@@ -115,7 +127,10 @@ public record DetectCommonValuesStage(
         return new History(sample, OptionalLong.empty(), false);
       }
       ByteReader in = new ByteReader(Arrays.copyOfRange(row, end, row.length));
-      return new History(sample, OptionalLong.of(-in.varint()), in.hasMore());
+      long size = in.varint();
+      int kind = in.hasMore() ? in.count() : 0;
+      return new History(
+          sample, OptionalLong.of(kind == POSITIVE ? size : -size), kind == IDENTIFIER);
     }
 
     byte[] toRow() {
@@ -123,8 +138,10 @@ public record DetectCommonValuesStage(
       if (lowest.isEmpty()) {
         return entries;
       }
-      ByteWriter out = new ByteWriter().raw(entries, 0, entries.length).varint(-lowest.getAsLong());
-      return (identifier ? out.varint(1) : out).toBytes();
+      ByteWriter out =
+          new ByteWriter().raw(entries, 0, entries.length).varint(Math.abs(lowest.getAsLong()));
+      int kind = identifier ? IDENTIFIER : lowest.getAsLong() > 0 ? POSITIVE : 0;
+      return (kind == 0 ? out : out.varint(kind)).toBytes();
     }
   }
 
@@ -196,13 +213,20 @@ public record DetectCommonValuesStage(
           byte[] stored = shard.get(InferenceTables.VALUE_SKETCHES, value);
           History past = History.fromRow(stored);
           ValueSketch sample = past.sample;
-          long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
+          double earlierUses = uses(sample);
+          long earlierSurplus = surplus(sample, before);
+          long lowest = Math.min(past.lowest.orElse(0), earlierSurplus);
           sent.forEach(partial -> sample.addAll(partial.sketch.toBytes()));
           long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
           double uses = uses(sample);
           // Namesakes among a contact's bearers look like one, and listing it wrongly costs little.
           boolean shared = sent.get(0).isContact ? sample.mayBeShared() : sample.isShared();
           boolean underrated = shared && uses >= MIN_EXCESS_FACTOR * expected * growth;
+          if (!sent.get(0).isContact || !growsInStep(earlierUses, uses)) {
+            lowest = Math.min(0, lowest);
+          } else if (lowest == 0) {
+            lowest = earlierSurplus;
+          }
           if (underrated && surges(sample, lowest)) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }
@@ -250,6 +274,18 @@ public record DetectCommonValuesStage(
     return modelToCheck == null || modelToCheck.address == null
         ? this
         : then(new ReportSurgedValuesStage(this));
+  }
+
+  /**
+   * Some dozens of contacts in each few million mentions pass the bar so on every day, and listing
+   * them would have as many old mentions weighed again as a twentieth of the day has new ones.
+   */
+  private boolean growsInStep(double earlierUses, double uses) {
+    return before > 0
+        && uses - earlierUses
+            <= earlierUses
+                * Math.min(
+                    MAX_GROWTH_IN_STEP, MAX_PACE_IN_STEP * (double) (mentions - before) / before);
   }
 
   private boolean surges(ValueSketch sample, long lowest) {

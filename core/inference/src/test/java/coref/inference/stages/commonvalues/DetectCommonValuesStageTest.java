@@ -112,6 +112,42 @@ final class DetectCommonValuesStageTest {
   }
 
   @Test
+  void aContactThatGrowsInStepWaitsForARefitUntilItHasDoubled() {
+    int days = 0;
+    assertThat(reported(clients(40), 100_000)).isEmpty();
+    while (DetectCommonValuesStage.underrated(workers).size() == 0) {
+      assertThat(reported(clients(2), 5000)).isEmpty();
+    }
+    while (reported(clients(2), corpus / 30).isEmpty() && days < 20) {
+      days++;
+    }
+    assertThat(days).isEqualTo(20);
+
+    int more = 0;
+    while (reported(clients(8), corpus / 30).isEmpty() && more < 200) {
+      more += 8;
+    }
+    assertThat(more).isLessThan(200);
+  }
+
+  @Test
+  void aContactThatWaitsIsReportedAsSoonAsItGrowsFaster() {
+    assertThat(reported(clients(40), 100_000)).isEmpty();
+    while (DetectCommonValuesStage.underrated(workers).size() == 0) {
+      assertThat(reported(clients(2), 5000)).isEmpty();
+    }
+    assertThat(reported(clients(45), 5000)).hasSize(1);
+  }
+
+  private List<Mention> clients(int count) {
+    List<Mention> clients = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      clients.add(stranger("Maria " + word(), Map.of("phone", "020 7946 0001")));
+    }
+    return clients;
+  }
+
+  @Test
   void aTrickleIsReportedAcrossSmallEpochs() {
     assertThat(isReported(200, 30 * DAY)).isFalse();
     assertThat(isReported(20, 1000)).isFalse();
