@@ -23,6 +23,8 @@ A pass of over 10,000 mentions, and 100 for each shard, queues nothing, and take
 | 400,000 skewed (seed 502), before | 10 | 145 | .96527 |
 | after | 5 | 82 | .96529 |
 
+On four local nodes with 64 shards, three skewed days of 25,000 on 200,000 (seed 83311) took 18.9, 18.9 and 19.6 s at `c8126c1ce`, and 12.3, 12.8 and 13.6 s with this change, in turn. A day had 49 stages, and then 23.7.
+
 **What it costs.** The day is published later by its largest expansion: 8,000 mentions took 0.2 s to regroup here, and about as long again to collapse. Days in a row no longer share one.
 The probes that a day puts off wait for the next epoch again, where the epoch of the queue had taken them up. The ordinary corpus ended 109 nats lower, of 16 million.
 **What the last round marks still takes two or three stages.** One of five days of 200,000 mentions had such a mark, so on a large cluster most days will.
@@ -57,8 +59,18 @@ Not into the search: on an ordinary corpus its stages took the same CPU as in 0.
 - A sampled mention's name was parsed twice for its watched values, and is now parsed once.
 - The scan for the holders of amended values unpacked each row a byte at a time. For a shard of 750,000 mentions its median went from 88 to 40 ms.
 
-**What is left.** With 3 million mentions (seed 4177), 46 to 60 contacts pass their 64 mentions on each day of 90,000, and 4,900 to 6,400 old mentions are weighed again. That is about a tenth of the search's CPU. Most of those contacts only grow in step with the corpus.
-They could wait for the next refit, as names do. We did not build that, since [the model's page](../docs/model.md#values-that-turn-common) says when a contact is common.
+## Contacts that grow in step
+
+With 3 million mentions (seed 4177), 46 to 60 contacts passed their 64 mentions on each day of 90,000, and 4,900 to 6,400 old mentions were weighed again. That was about a tenth of the search's CPU, and on twelve real nodes routing took 2.0 s for 0.7. Most of those contacts only grew with the corpus.
+
+Such a contact now waits for the next refit, as a name does, or until it has about doubled. In step means by at most a quarter in an epoch, and at most eight times the corpus's pace. Any faster epoch lists it at once, and so does nearly any growth in a feed's small epochs.
+
+| 1.5 million (seed 4178), four days, side by side, once | values listed on each day | mentions weighed again | routing and revisions, CPU s | all stages | F1 |
+| --- | --- | --- | --- | --- | --- |
+| before | 16, 21, 11, 11 | 4,933 | 0.97 | 13.6 | .96627 |
+| after | 4, 7, 2, 8 | 1,599 | 0.74 | 13.6 | .96627 |
+
+**This is work put off, and a weaker rule:** an office that gains clients slowly weighs too much for up to twice as many mentions as before. **Each day still amended the model,** so the table of holders is still read whole. Here the gain is lost in the noise of the whole, and we have not timed it on real nodes. An index at the value's shard [would end that scan](holders-of-a-value.md).
 
 ## What did not pay
 
