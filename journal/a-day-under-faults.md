@@ -1,6 +1,6 @@
 # A day under one node's fault
 
-**Partly overtaken:** a successor now [continues the epoch](continuing-an-attempt.md), and the script's days are longer.
+**Partly overtaken:** a successor now [continues the epoch](continuing-an-attempt.md), a slow node leaves [by another rule](the-price-of-a-replay.md), and the script's days are longer.
 
 **The aim.** Any one node that is killed, paused or ten times slower delays a day by at most 15 s, the distributor's included.
 The checker had found an epoch 99 s late when the distributor's node ran for 50 ms of every 500. It answered every ping in time, so it kept its post, and each stage took half a second or more.
