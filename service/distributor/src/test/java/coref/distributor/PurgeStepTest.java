@@ -3,6 +3,7 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.Stage;
+import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.RebuildPassExecutor;
@@ -17,6 +18,7 @@ import coref.store.BlobStore;
 import coref.store.SegmentCatalogue;
 import coref.store.Storage;
 import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPin;
 import coref.store.snapshot.EpochPointer;
@@ -25,6 +27,8 @@ import coref.store.snapshot.ErasureState.PurgePhase;
 import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -106,6 +110,26 @@ final class PurgeStepTest {
     collector.makeRoom();
     collectAfter(Duration.ZERO);
     assertThat(pointer.at(1)).isEmpty();
+  }
+
+  @Test
+  void aStepMakesRoomOnlyIfItWouldLeaveNoneForADay(@TempDir Path cache) throws Exception {
+    Manifest published = publish(ERASED.with(REWRITING, 0));
+    long step = DiskBudget.roomForCopy(Segment.bytesOf(published.segments().get(0)), 1);
+    long day = DiskBudget.roomToAdmitDay(published, local.storage.blobs());
+    assertThat(day).isPositive();
+
+    for (long free : new long[] {step + day - 1, step + day}) {
+      AtomicBoolean madeRoom = new AtomicBoolean();
+      try (SegmentCache segments = new SegmentCache(cache, local.storage.blobs(), () -> free)) {
+        TaskEnvironment environment = new TaskEnvironment(local.storage, segments);
+        try (ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, 1)) {
+          var unused =
+              new Purger(environment, workers, SEARCH).step(published, () -> madeRoom.set(true));
+        }
+      }
+      assertThat(madeRoom.get()).isEqualTo(free < step + day);
+    }
   }
 
   @Test

@@ -15,6 +15,10 @@ import coref.replication.replicas.transfer.UnpublishedCopies;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.Storage;
+import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.ErasureState.PurgePhase;
+import coref.store.snapshot.ErasureState.PurgeProgress;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -332,6 +336,19 @@ final class ReplicaScenariosTest {
     taker.reachable = false;
     cluster.round(cluster.leader);
     assertThat(isFetching(taker)).isFalse();
+  }
+
+  @Test
+  void aPurgeProlongsTheLoanOfTheThirdCopyAfterItsRefitToo() {
+    Manifest plain = cluster.tree.manifest();
+    assertThat(cluster.leader.coordinator.mayBeRewriting()).isFalse();
+
+    for (PurgePhase phase : PurgePhase.values()) {
+      ErasureState purging = ErasureState.NONE.with(new PurgeProgress(1, 0, 0, phase, 0, 0), 0);
+      cluster.leader.coordinator.update(
+          plain.with(plain.provenance().with(purging)), cluster.tree.retained(), -1);
+      assertThat(cluster.leader.coordinator.mayBeRewriting()).isTrue();
+    }
   }
 
   /** The second round tells the nodes of the former owners, which the first has found. */
