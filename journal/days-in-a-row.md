@@ -36,6 +36,8 @@ Our guess had been the ten minutes of retention. Those keep only the record, whi
 **What it costs.** A day that merges takes 10 to 20% longer, and twice the bytes are merged in all, since early merges free less. On 8 GiB with 3 million mentions that begins with the third day in a row.
 While merges are owed, one of a feed's epochs in 75 s takes some seconds longer.
 
+On 12 real nodes of 8 GiB, an earlier version that merged from the fourth day (`67664fb23`) took 35 to 40 s for each of days 1 to 6. Day 7 took 58 s, and then all mentions were refused for over three minutes. The model had predicted trouble on day 6, and the rule above followed from that.
+
 ## What lost
 
 | tried, with 2,300 MiB and days of 63 s | worst day | |

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * split shard start on its nodes, and move from there in the same way.
  *
  * <p>Unless a holder is down, the new node is asked to load only once its store has fetched the
- * files. So they are sent once, and at a pace that gives way to days.
+ * files. So they come at a pace that gives way to days.
  */
 public final class PlacementController {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);

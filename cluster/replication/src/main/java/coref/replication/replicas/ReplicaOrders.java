@@ -19,9 +19,9 @@ public record ReplicaOrders(
     long published,
     TermEnd earlierTerm,
     boolean draining,
-    boolean epochIsLarge,
     Wanted wanted,
-    Verdicts verdicts) {
+    Verdicts verdicts,
+    boolean epochIsLarge) {
 
   /** The newest epoch when a term ended, or -1 if this history has no such term. */
   public record TermEnd(long term, long epoch) {}
@@ -67,8 +67,7 @@ public record ReplicaOrders(
 
   void writeTo(ByteWriter out) {
     stamp.writeTo(out).varint(published).fixed64(earlierTerm.term).signed(earlierTerm.epoch);
-    out.varint(draining ? 1 : 0).varint(epochIsLarge ? 1 : 0);
-    out.signed(wanted.epoch).varint(wanted.purged).fixed64(wanted.digest);
+    out.varint(draining ? 1 : 0).signed(wanted.epoch).varint(wanted.purged).fixed64(wanted.digest);
     out.varint(wanted.shards.isPresent() ? 1 : 0);
     wanted.shards.ifPresent(shards -> WireLists.write(out, shards, shard -> write(shard, out)));
     WireLists.writeIds(out, verdicts.garbage);
@@ -76,7 +75,7 @@ public record ReplicaOrders(
         out,
         verdicts.surplus,
         it -> WireLists.writeIds(WireLists.writeNodes(out, it.owners).varint(it.copies), it.ids));
-    WireLists.writeIds(out, verdicts.spared);
+    WireLists.writeIds(out, verdicts.spared).varint(epochIsLarge ? 1 : 0);
   }
 
   private static void write(ShardFiles shard, ByteWriter out) {
@@ -91,7 +90,6 @@ public record ReplicaOrders(
         in.varint(),
         new TermEnd(in.fixed64(), in.signed()),
         in.varint() > 0,
-        in.varint() > 0,
         new Wanted(
             in.signed(),
             in.varint(),
@@ -103,7 +101,8 @@ public record ReplicaOrders(
             WireLists.readIds(in),
             WireLists.read(
                 in, () -> new Surplus(WireLists.readNodes(in), in.count(), WireLists.readIds(in))),
-            WireLists.readIds(in)));
+            WireLists.readIds(in)),
+        in.varint() > 0);
   }
 
   private static ShardFiles readShard(ByteReader in) {

@@ -624,9 +624,9 @@ final class ReplicaSimulation {
             orders.published(),
             anyEnd,
             false,
-            false,
             orders.wanted(),
-            orders.verdicts()));
+            orders.verdicts(),
+            false));
   }
 
   private <T> T any(List<T> items) {

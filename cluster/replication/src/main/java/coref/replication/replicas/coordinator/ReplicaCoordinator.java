@@ -165,11 +165,11 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
                       ? new ReplicaOrders.TermEnd(term, -1)
                       : history.endOf(last.term()),
                   node.draining(),
-                  epochIsLarge,
                   files
                       .map(it -> it.wantedOn(node.address(), last.digest()))
                       .orElse(ReplicaOrders.Wanted.UNKNOWN),
-                  own);
+                  own,
+                  epochIsLarge);
       boolean rests =
           contact.pauseNanos > 0 && network.now() - contact.endedAt < contact.pauseNanos;
       if (!rests && contact.busy.compareAndSet(false, true)) {
