@@ -82,6 +82,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A day's mention goes straight to its owner](straight-to-the-owner.md)
 - [Lone mentions travel](lone-mentions-travel.md)
 - [Expansions wait in a queue](queued-expansions.md)
+- [Expansions within the rounds](expansions-within-the-rounds.md)
 - [Attach first](attach-first.md)
 - [One epoch settles a day](one-epoch-a-day.md)
 - [What a small epoch costs](small-epochs.md)
@@ -156,6 +157,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
 - [Compaction](compaction.md), and [merges in the background](merges-in-the-background.md)
 - [Merges between the days, and reading only what a day needs](merges-between-days.md)
+- [Days in a row](days-in-a-row.md): why some stalled, and how merges are spread
+- [A day comes first](a-day-comes-first.md): purges, refits and moves of shards give way to it
 - [A directory for the feed of changes](change-directory.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)
@@ -198,6 +201,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules
 - [Of three votes, none moves unasked](no-vote-moves-unasked.md)
+- [A quorum under a crowd](a-quorum-under-a-crowd.md)
+- [Constants at the full size](constants-at-full-size.md)
 - [When every copy of a ledger is lost](lost-ledgers.md)
 - [Zones](zones.md)
 - [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)
@@ -205,10 +210,17 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Passing the distributor's post on](handing-over.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
+- [Sending a day: the client, the wait, and 500 streams](sending-a-day.md)
 
 **Epochs on many nodes**
 
 - [A plan is a value](plans.md), and [a feed has a short one](short-epochs.md)
+- [The idle core](the-idle-core.md): reading a day while it arrives, and computing at barriers
+- [The bytes of a day](bytes-of-a-day.md), and segments that are written in the waits
+- [The price of a replay](the-price-of-a-replay.md)
+- [A quicker takeover](a-quicker-takeover.md)
+- [Deleting lending, and the cluster's cache of replies](deleting-what-does-not-pay.md)
+- [A dozen real nodes, as their users run them](a-dozen-real-nodes.md)
 - [A feed's pauses and files, and a day's late requests](a-feed-and-late-requests.md)
 - [A feed on cold pages, and the waits around a day](a-feed-on-cold-pages.md)
 - [A feed on 160 nodes](a-feed-on-160-nodes.md)
@@ -216,7 +228,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A successor continues the attempt](continuing-an-attempt.md)
 - [Losing a node, and taking it back](losing-a-node.md)
 - [Slow is a fault](slow-is-a-fault.md)
-- [Lending a task while it runs](lending-a-running-task.md), and [the last node of 160](the-last-node.md)
+- [Lending a task while it runs](lending-a-running-task.md) *(overtaken)*, and [the last node of 160](the-last-node.md)
 - [A large run that loses machines](lost-machines-in-a-run.md)
 - [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md); [a second attempt](three-billion.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)
@@ -228,7 +240,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Starting quickly](starting-quickly.md)
 - [What a query waits for, and what a first day costs](what-a-query-waits-for.md)
 - [A day under one node's fault](a-day-under-faults.md)
-- [Stragglers among resident workers](stragglers.md)
+- [Stragglers among resident workers](stragglers.md) *(partly overtaken)*
 - [Where a day's time goes on a cluster](a-day-on-a-cluster.md)
 - [The batch job on the user's Spark](batch-on-spark.md)
 - [Spark without a master](spark-without-a-master.md) *(overtaken)*

@@ -123,6 +123,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A periodic task that threw once was never run again](clusters/periodic-task-dies-in-silence.md)
 - [A restart that had waited for its lock acted on an old check](clusters/waiting-restart-acts-on-an-old-check.md)
 - [A wiped node inherited its drain](clusters/wiped-node-inherits-its-drain.md)
+- [A gateway's first status called sound nodes silent](clusters/cold-gateway-misses-copies.md)
+- [Commands took a rebuild or a fit for no work](clusters/long-work-passes-for-none.md)
+- [A successor needed 26 s to go on](clusters/successor-waits-for-dead-nodes.md)
+- [`drain --undo --id` did not know a drained node that had been away](clusters/undo-of-a-lost-nodes-drain.md)
 
 ## Commands
 
@@ -155,6 +159,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Python stored relations from Parquet as text](commands/python-flattens-relations-from-parquet.md)
 - [Commands and an alert called a running epoch failing](commands/retried-epoch-counts-as-failing.md)
 - [A retried change of a watchlist undoes a later one](commands/retried-watchlist-change-undoes-a-later-one.md)
+- [Beside a feed, `--wait` went on for many epochs after its own](commands/wait-outlasts-its-epoch-beside-a-feed.md)
 
 ## Connectors
 
@@ -307,6 +312,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A bookie went on writing to an emptied journal or entry log](disks/emptied-log-counts-as-whole.md)
 - [Two nodes stopped a dense cluster](disks/two-nodes-stop-dense-clusters.md)
 - [A rebuild of a settled snapshot moved a mention](disks/rebuild-moves-a-mention.md)
+- [Under a feed, the merges that days put off were never made](disks/feed-keeps-the-merges-out.md)
+- [The third copies came back in the middle of a purge](disks/loan-ends-during-a-purge.md)
+- [After an abandoned rebuild, one copy of a derived file was enough to publish](disks/one-copy-after-an-abandoned-rebuild.md)
+- [A 429 blamed the speed of resolving when the disks were full](disks/refusal-blames-the-speed.md)
 
 ## Epochs
 
@@ -337,6 +346,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A few stalls threw a rebuild away](epochs/stalls-discard-a-rebuild.md)
 - [A blanked row led a saved id to a stranger](epochs/blank-row-bridges-two-parties.md)
 - [A saved id opened a namesake after a correction in flat JSON](epochs/flat-namesake-takes-an-id.md)
+- [An epoch waited for two lost servers, though a third node had their files](epochs/epoch-waits-for-two-lost-servers.md)
+- [All nodes waited a minute for a replay on the slowest one](epochs/replay-on-a-slow-node.md)
 
 ## Erasure
 
@@ -371,6 +382,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A filing's id outlasted its erasure](erasure/filing-id-outlasts-its-erasure.md)
 - [`erase --find` missed a name after a line break](erasure/find-misses-a-name-after-a-line-break.md)
 - [The feed omitted the erasure of a returning mention](erasure/feed-omits-the-erasure-of-a-returning-mention.md)
+- [A day waited for a purge](erasure/day-waits-for-a-purge.md)
 
 ## Filings
 
@@ -500,6 +512,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A label before an identifier cleared its holder](queries/labelled-identifier-clears-a-listed-party.md)
 - [An identifier under a learned or a numbered key cleared its holder](queries/learned-identifier-clears-a-listed-party.md)
 - [The Polish -cki for -tsky cleared a listed party](queries/polish-cki-clears-a-listed-party.md)
+- [Hungarian and Romanian spellings cleared a listed party](queries/rarer-respelling-clears-a-listed-party.md)
 
 ## Refits
 
@@ -578,6 +591,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [After a renumbering, a saved id came to open somebody else](restores/renumbering-misleads-an-id.md)
 - [A restore to a time led an ambiguous id to somebody else](restores/restore-to-a-time-makes-an-id-certain.md)
 - [A restore that replays a log never ended after two failures](restores/twice-killed-restore-never-ends.md)
+- [A checkpoint that killed every distributor was never given up](restores/checkpoint-that-kills-is-kept.md)
 
 ## Salvage
 
@@ -639,7 +653,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A salvage erased a withdrawn mention, or served it again](salvage/salvage-erases-or-serves-a-withdrawn-mention.md)
 - [A salvage led an ambiguous id to somebody else](salvage/salvage-makes-an-id-certain.md)
 - [A deleted row kept a salvage from ending](salvage/deleted-row-stops-a-salvage.md)
-- [A salvaged older body takes a stranger's entity id (open)](salvage/older-body-takes-a-strangers-id.md)
+- [A salvaged older body took a stranger's entity id](salvage/older-body-takes-a-strangers-id.md)
 
 ## Security
 
@@ -785,6 +799,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A part followed the plan of a dead run](tables/part-follows-the-plan-of-a-dead-run.md)
 - [A body that had been replaced was dropped in silence](tables/replaced-body-is-dropped-in-silence.md)
 - [A rival that followed a mention's return was dropped in silence](tables/rival-after-a-return-is-dropped-in-silence.md)
+- [An update of a register that the Python client sent dropped owners](tables/python-update-forgets-owners.md)
 
 ## Upgrades
 
@@ -860,6 +875,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Withdrawals, purges by the deadline and listings of ids were not in the trail](users/removals-leave-no-entry.md)
 - [A watchlist outlived its owner](users/watchlist-outlives-its-owner.md)
 - [A removal that was cut short left the watchlists to the next user](users/cut-removal-leaves-the-watchlists.md)
+- [A gateway whose clock was ahead could delete valid tokens](users/wrong-clock-deletes-tokens.md)
 
 ## Voters
 
@@ -888,3 +904,6 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A voter went on writing to a deleted log](voters/deleted-voter-log-counts-as-whole.md)
 - [A voter went on writing to a log that was cut in place](voters/emptied-voter-log.md)
 - [A voter with a cut log and a later term was elected](voters/cut-logs-of-a-later-term-win.md)
+- [A voter gave up sound files after a loss of power during its snapshot](voters/power-loss-during-a-voters-snapshot.md)
+- [A seed's vote went to a small machine for good](voters/small-node-takes-a-seeds-vote.md)
+- [Waiting nodes flooded a slow voter, and no quorum formed](voters/waiting-nodes-flood-a-slow-voter.md)
