@@ -37,15 +37,15 @@ While a large epoch runs, the store fetches the files that have three copies els
     bench/day-during-upkeep corpus purge
     bench/day-during-upkeep corpus growth
 
-All nodes shared four cores of a VM with a load of 60 to 100. The columns are `c8126c1ce` and `5929a4dc8`, which has other changes too, so compare each with its own usual day. The purge ran twice before the change, and all else once.
+All nodes shared four cores of a VM with a load of 60 to 100. The columns are `c8126c1ce` and `5929a4dc8`, which has other changes too, so compare each with its own usual day. The purges ran twice in turn, and the growth once.
 
 | seconds, with a client's start | before | after |
 | --- | --- | --- |
 | a usual day | 10.3 to 13.7 | 8.5 to 11.2 |
-| while the purge rescores | 30.8, 31.1 | 10.2 |
-| while it rewrites | 70.3, 18.3 | 8.1 |
-| while it copies | 7.4, 11.1 | 7.6 |
-| the erasure and the purge, with those days | 188, 204 | 286 |
+| while the purge rescores | 30.8, 31.1 | 10.2, 8.6 |
+| while it rewrites | 70.3, 18.3 | 8.1, 8.2 |
+| while it copies | 7.4, 11.1 | 7.6, 6.9 |
+| the erasure and the purge, with those days | 188, 204 | 286, 206 |
 | while four more nodes start and take their shards | 41.3 | 30.0 |
 | on the eight nodes afterwards | 23.5 | 23.2 |
 | until the last shard had moved | 35 | **59** |
