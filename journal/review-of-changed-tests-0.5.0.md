@@ -50,3 +50,26 @@ Five have since been made strict as this table asks: the test of `SalvageTest`, 
 ## Only names, signatures or places
 
 `MainJobTest`, `ClusterStorageTest`, `UnauthenticatedClient` and the checker's `unauthenticated.py` follow the protocol's new versions, and agree with the code. `ZoneWarningsTest`, `LogForwarderTest`, `SimulatedNode`, `GatewayFixture`, `EpochLoopTest`, `PassPlannerTest`, `MentionScorerTest`, `SnapshotReaderTest`, `CommonValuesAtSizeTest`, `harness.py`, `releases.py` and `scaled-down.patch` follow signatures. `DeadlockCheckTest`, `PastVerdictsTest`, `DetectCommonValuesStageTest` and `aLongListOfAddressesDoesNotDisplaceARowsPhoneNumber` moved with their assertions. The other changed files only gained tests.
+
+## The changes that came with the work on speed
+
+A second reader, who wrote none of them, read every existing test that was changed or removed between `c8126c1ce` and `13aa054be`. Nothing was run. No fault test has had its limits, timing or seed eased. These cover less than before:
+
+| test | what it no longer asks | what would make it strict again |
+| --- | --- | --- |
+| The checker's `depose-distributor-in-last-stage`, which is unchanged | It strikes at an epoch's first new files. A day now stores some during the index's stages (`EarlySegments`), so the fault can come before the last stage | Keep that moment, and add one that waits for the last stage itself |
+| The checker's `starved-tasks-mid-day` | A line of lending proved that a task had been starved. Now it only demands progress, and would pass if the fault had no effect | Demand that the node is named as slow, or that a stage took longer on it |
+| `StragglersTest.aTaskThatIsStarvedIsOvertakenByABorrowerButAHeavyOneIsLeftAlone` (removed) | Its second half also showed that a long task which gets its CPU runs to its end. That rule stays, in `StragglerWatch`. `NodeSpeedsTest` pins it only between stages | Bring that half back, and demand that no node leaves |
+| `GatewayFixture` | Its log threw if a gateway listed or sealed streams. A replacement has to, but now any request may | Allow it only in the tests of replacements |
+
+The other removed tests pinned only what went with them: lending in `StragglersTest`, `ResidentShardTest`, `ResidentSimulationTest` and `halt-between-pieces`, and `SharedResponsesTest`. What they touched besides is still pinned by `ResidentFaultsTest`, `theEndOfTheAttemptInterruptsItsTaskAndNoLaterOne` and `ResponseCacheTest`.
+
+These changed with a rule, and are as strict:
+
+- The case `withdrawn-mentions-wait` drew its ticket before it sent the mention to be withdrawn, and so demanded the opposite of `late-withdrawal-takes-a-first-body`. The old order was wrong. The mention still waits in the log when the withdrawal comes.
+- `InputOptionsTest` pinned that packed NDJSON is a table unasked, which was the bug. Both inputs now demand the same mention with the option.
+- `promises-of-a-cluster` allows the port +7, which is documented, and `UnauthenticatedClient` tries it. The checker's call of `BORROW` became one of `RECALL`.
+- The checker's `*-mid-day` faults still count from a day's whole cut. None of them strikes while a day is read in parts, which only `SlowDayTest` tries.
+- The digests of `EpochDigestTest` were written again, and so cannot show that nothing else changed. Two new runs demand the same digests with the cache half full and full. No figure of `work-counts.txt` rose by 1%.
+
+Stricter are `AllHistoriesTest`, `LateWithdrawalTest`, `EntitySearchTest`, `SalvageTest`, `RecordRepairTest`, `RollingRestartTest`, `IngestEndpointTest`, and the cases `waiting-nodes-flood-a-slow-voter`, `power-loss-during-a-voters-snapshot`, `dead-draining-node-vanishes`, `salvage-renumbers-a-filing` and `python-update-forgets-owners`. Every changed line of `ci.txt` now demands that its case holds. The other files only follow signatures, or gained tests or inputs.
