@@ -62,6 +62,8 @@ A second reader, who wrote none of them, read every existing test that was chang
 | `StragglersTest.aTaskThatIsStarvedIsOvertakenByABorrowerButAHeavyOneIsLeftAlone` (removed) | Its second half also showed that a long task which gets its CPU runs to its end. That rule stays, in `StragglerWatch`. `NodeSpeedsTest` pins it only between stages | Bring that half back, and demand that no node leaves |
 | `GatewayFixture` | Its log threw if a gateway listed or sealed streams. A replacement has to, but now any request may | Allow it only in the tests of replacements |
 
+The first and the third have since been mended as the last column says.
+
 The other removed tests pinned only what went with them: lending in `StragglersTest`, `ResidentShardTest`, `ResidentSimulationTest` and `halt-between-pieces`, and `SharedResponsesTest`. What they touched besides is still pinned by `ResidentFaultsTest`, `theEndOfTheAttemptInterruptsItsTaskAndNoLaterOne` and `ResponseCacheTest`.
 
 These changed with a rule, and are as strict:

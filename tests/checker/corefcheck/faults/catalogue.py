@@ -111,6 +111,7 @@ def _successions():
         ("kill-distributor-mid-day", outages.kill_role, "mid-day"),
         ("kill-node-of-distributor-mid-day", outages.kill_node, "mid-day"),
         ("cut-node-of-distributor-mid-day", outages.cut_node, "mid-day", "namespaces"),
+        ("depose-distributor-at-first-files", outages.pause_role, "first-files"),
         ("depose-distributor-in-last-stage", outages.pause_role, "last-stage"),
         ("kill-node-of-distributor-after-last-stage", outages.kill_node, "after-last-stage"),
     ]:

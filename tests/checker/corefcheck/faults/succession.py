@@ -87,9 +87,10 @@ def await_mid_day(injector: Injector, node: Node, start: int, after: float = 1) 
     return epoch
 
 
-def _await_first_files(injector: Injector, node: Node, start: int) -> int | None:
-    """Only an epoch's last stage stores segments."""
+def _await_files(injector: Injector, node: Node, start: int, after: str = "") -> int | None:
+    """The first files once the day's log matches `after`. Some are stored before the last stage."""
     epoch = await_mid_day(injector, node, start)
+    wait_for(lambda: re.search(after, _day_in(injector, node.log("distributor")[start:])[1]), 60, every=0.005)
     known = blobs(injector)
     wait_for(lambda: len(blobs(injector) - known) > len(injector.cluster.nodes), 60, every=0.005)
     return epoch
@@ -103,7 +104,12 @@ def _await_last_stage_ended(injector: Injector, node: Node, start: int) -> int |
     return epoch
 
 
-MOMENTS = {"mid-day": await_mid_day, "last-stage": _await_first_files, "after-last-stage": _await_last_stage_ended}
+MOMENTS = {
+    "mid-day": await_mid_day,
+    "first-files": _await_files,
+    "last-stage": partial(_await_files, after="UpdateQueryIndex|IndexSharedTerms|WriteSegments|publishing"),
+    "after-last-stage": _await_last_stage_ended,
+}
 
 
 def _day_in(injector: Injector, log: str) -> tuple[int | None, str]:

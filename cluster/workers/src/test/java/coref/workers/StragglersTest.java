@@ -1,8 +1,11 @@
 package coref.workers;
 
+import static coref.workers.ResidentSimulationTest.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.config.NodeAddress;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.replication.replicas.ReplicaPlan;
 import coref.store.log.Cut;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -285,6 +289,42 @@ class StragglersTest {
       attempt.run(new Scatter.ListRows());
       return attempt.reports().get(1).millis();
     }
+  }
+
+  /**
+   * Runs a pass in which one task goes on for three seconds with this share of its core, unless it
+   * is interrupted. Returns for how long it did. The other processes go on from inside that task.
+   */
+  private Duration longTaskGetting(double share) {
+    Node slow = cluster.nodes.get(0);
+    Duration step = Duration.ofNanos(10_000);
+    Duration[] ran = {Duration.ZERO};
+    try (EpochWorkers attempt = cluster.begin(engine);
+        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
+      for (int number = 0; number < 4; number++) {
+        int last = slow.tasksBegun + (number == 1 ? SHARDS / NODES : -1);
+        cluster.beforeTask =
+            (node, task) -> {
+              while (node.equals(slow) && node.tasksBegun == last && ran[0].toSeconds() < 3) {
+                if (Thread.currentThread().isInterrupted()) {
+                  throw new CancellationException();
+                }
+                cluster.network.pass(step);
+                ran[0] = ran[0].plus(step);
+                slow.cpuNanos += (long) (share * step.toNanos());
+              }
+            };
+        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
+        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
+      }
+    }
+    return ran[0];
+  }
+
+  @Test
+  void aHeavyTaskThatGetsItsCpuIsLeftAlone() {
+    assertThat(longTaskGetting(0.9)).isEqualTo(Duration.ofSeconds(3));
+    assertThat(engine.slow()).isEmpty();
   }
 
   @Test
