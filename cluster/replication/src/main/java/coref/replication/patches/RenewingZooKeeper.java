@@ -49,13 +49,22 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
 
   /** A request that loses its connection is retried until the timeout. */
   public RenewingZooKeeper(NodeConfig node, Duration timeout) throws IOException {
-    this(node, timeout, new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
+    this(node, timeout, ZooKeeperClients.servingVoter(node));
   }
 
-  private RenewingZooKeeper(NodeConfig node, Duration timeout, ZooKeeperWatcherBase watchers)
+  RenewingZooKeeper(NodeConfig node, Duration timeout, String firstVoter) throws IOException {
+    this(
+        node,
+        timeout,
+        firstVoter,
+        new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
+  }
+
+  private RenewingZooKeeper(
+      NodeConfig node, Duration timeout, String firstVoter, ZooKeeperWatcherBase watchers)
       throws IOException {
     super(
-        ZooKeeperClients.servingVoter(node),
+        firstVoter,
         ZooKeeperClients.shortSessionMillis(node),
         watchers,
         new RetryUntilTimeout(NO_TIMEOUT),

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 import coref.config.ClusterSecret;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,11 @@ final class RenewingZooKeeperTest {
     NodeConfig node =
         new NodeConfig(
             "a", dir.toString(), dead.get(0), dead, secret.toString(), 4, 1, 4096, 60, Map.of());
-    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, RenewingZooKeeper.NO_TIMEOUT);
+    assertThatThrownBy(() -> new RenewingZooKeeper(node, RenewingZooKeeper.NO_TIMEOUT))
+        .as("while no voter says that it serves")
+        .isInstanceOf(IOException.class);
+    RenewingZooKeeper zooKeeper =
+        new RenewingZooKeeper(node, RenewingZooKeeper.NO_TIMEOUT, "127.0.0.1:201");
     try {
       assertThatThrownBy(zooKeeper::connect).isInstanceOf(KeeperException.class);
     } finally {
