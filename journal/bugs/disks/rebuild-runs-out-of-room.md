@@ -1,0 +1,28 @@
+# A rebuild in one copy ran out of room, and began again
+
+**Open.**
+
+**Found by** the run on a dozen real nodes: 3 million mentions and 8 GiB each, `derived-copies=2`, and the two servers of one shard destroyed.
+
+**How it showed.** The rebuild slowed from slice 10 of 16 on. In the last two, tasks failed with "No space left for more copies". The distributor was killed, and its successor went on from the checkpoint.
+It failed in the same way, looked for unreadable mentions for two minutes, gave up all finished steps, and began again.
+
+| GiB on the ten disks, of 77.4 | stored files | `segments/` | fullest disk |
+| --- | --- | --- | --- |
+| before the loss | 37.8 | 0 | 3.8 |
+| the lost nodes' copies are made again, and the rebuild begins | 44.6 | 0.1 | 4.8 |
+| slice 9 | 53.2 | 0.8 | 5.8 |
+| slice 16 | 62.0 | 5.5 | 7.2 |
+
+A fetch is refused from 7.1 GiB on. Without `segments/`, the fullest disk had 6.7.
+
+**Cause.** The room is for one copy of the new tables, which stays on the node that ran the task. But every pass chose between a shard's two servers anew, by their speeds, and a task opens all of its shard's files.
+So each shard that changed sides was fetched whole, at the end about 370 MiB, and the cache made the second copy for which there was no room. In slice 10 about ten shards changed sides at once. Fetching slows a node, so more followed.
+
+The lost nodes' copies took 6.8 GiB, over half of them old derived tables. They were made before the rebuild measured the room, and it fitted beside them. The placement was planned anew as nodes reported that they were full, but no server loaded a shard. The checkpoint is one small file.
+
+Two more mistakes made it worse. A cluster reports a full disk as a failed stage, which the rebuild took for a bad mention's doing. And a lack of disk dropped the checkpoint at once, so that the next attempt might choose fewer copies, although it wrote one already.
+
+Default settings can meet the same in any rebuild that has room for one copy only: an upgrade or a salvage on dense disks, or after a file has lost all three copies. The loss of two nodes causes no rebuild there.
+
+**Test.** The case `rebuild-runs-out-of-room`, which is expected to fail.
