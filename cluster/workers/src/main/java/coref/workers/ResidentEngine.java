@@ -16,6 +16,7 @@ import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.Scheduler;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.workers.protocol.AttemptState;
@@ -119,7 +120,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   public EpochWorkers begin(Manifest base, long mentions) {
     sharedFault = false;
     Map<String, PeerAddress> present = awaitWorkers();
-    ShardRunners runners = assign(present, base.segments().size());
+    ShardRunners runners = assign(present, base);
     if (mentions > 0 && mentions < EpochWorkers.MAX_LIGHT_MENTIONS * runners.shards()) {
       runners.avoidSteal(registry::stealPercent);
     }
@@ -246,14 +247,17 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     return byName;
   }
 
-  private ShardRunners assign(Map<String, PeerAddress> present, int shards) {
+  private ShardRunners assign(Map<String, PeerAddress> present, Manifest base) {
+    List<List<Segment>> stacks = base.segments();
     Set<PeerAddress> spared = new HashSet<>(slowOrCold(present.values()));
     present.values().stream().filter(it -> isTooSlow(it, present.size())).forEach(spared::add);
     List<List<String>> able = new ArrayList<>();
     List<List<String>> candidates = new ArrayList<>();
     Set<String> needed = new HashSet<>();
-    ShardPlacement placed = placement.get().forShards(shards);
-    for (List<String> all : nodesWithFiles(present, placed)) {
+    ShardPlacement placed = placement.get().forShards(stacks.size());
+    for (List<String> stored : nodesWithFiles(present, placed)) {
+      List<String> all =
+          SoleCopies.runners(stacks.get(able.size()), base.epoch(), stored, this::nameOf);
       List<String> quick = all.stream().filter(id -> !spared.contains(present.get(id))).toList();
       List<String> chosen = quick.isEmpty() ? all : quick;
       // The third node has nothing of the shard in memory, so it only stands in for both others.
@@ -271,9 +275,13 @@ public final class ResidentEngine implements EpochWorkers.Factory {
       Stream<String> standbys = all.stream().filter(id -> !isStarvedOrImpaired(present.get(id)));
       able.add(Stream.concat(chosen.stream(), standbys).toList());
     }
+    // Tables that are written once take the room of their runner, and each disk keeps an even
+    // share.
+    boolean byRoom = replicaPlan.get().derived().written() == 1;
     List<List<PeerAddress>> holders =
         Streams.zip(
-                TaskAssigner.balance(candidates, registry.speeds::cost).stream(),
+                TaskAssigner.balance(candidates, byRoom ? any -> 1 : registry.speeds::cost)
+                    .stream(),
                 able.stream(),
                 (first, others) -> Stream.concat(first.stream(), others.stream()).distinct())
             .map(ids -> ids.map(present::get).filter(Objects::nonNull).toList())
@@ -300,8 +308,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     for (int shard = 0; shard < shards; shard++) {
       Set<String> nodes = new LinkedHashSet<>(placed.copies().get(shard).storingNodes());
       if (plan.shards() == shards) {
-        plan.keepers(shard, plan.derived().kept())
-            .forEach(it -> nodes.add(registry.nameOf(Transport.workerAt(it))));
+        plan.keepers(shard, plan.derived().kept()).forEach(it -> nodes.add(nameOf(it)));
       }
       List<String> fetching = placed.copies().get(shard).fetching();
       byShard.add(
@@ -311,6 +318,10 @@ public final class ResidentEngine implements EpochWorkers.Factory {
               .toList());
     }
     return byShard;
+  }
+
+  private String nameOf(NodeAddress node) {
+    return registry.nameOf(Transport.workerAt(node));
   }
 
   /** The nodes that get no shard that another holder can run. */

@@ -7,17 +7,24 @@ import coref.config.NodeAddress;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
+import coref.replication.bookkeeper.naming.LedgerIds;
+import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.ReplicaPlan;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.MemoryBoundedWorkers;
 import coref.workers.SimulatedCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,8 +48,12 @@ class StragglersTest {
 
   /** How many tasks each node runs in the last stage of an epoch. */
   private List<Integer> tasksOfAStage(int stages) {
+    return tasksOfAStage(stages, Manifest.empty(cluster.shards, 0));
+  }
+
+  private List<Integer> tasksOfAStage(int stages, Manifest base) {
     cluster.network.pass(Duration.ofSeconds(2));
-    try (EpochWorkers attempt = cluster.begin(engine)) {
+    try (EpochWorkers attempt = engine.begin(base, 0)) {
       for (int number = 0; number < stages; number++) {
         cluster.nodes.forEach(node -> node.tasksRun = 0);
         attempt.run(new Scatter(number, 5, 16, true, false));
@@ -264,6 +275,50 @@ class StragglersTest {
     cluster.nodes.get(0).slowness = 1;
     cluster.network.pass(Duration.ofMinutes(2));
     assertThat(tasksOfAStage(1)).startsWith(1);
+  }
+
+  @Test
+  void aShardStaysWithTheOnlyCopyOfItsRebuiltTablesUntilTheyArePublished() {
+    Map<Integer, Node> runners = new HashMap<>();
+    cluster.beforeTask = (node, task) -> runners.put(task.shard(), node);
+    Map<Integer, Node> holders = new HashMap<>();
+    List<List<Segment>> stacks = new ArrayList<>();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      holders.put(shard, cluster.nodes.get(SimulatedCluster.secondHolder(shard, NODES)));
+      Node standIn = cluster.nodes.get(shard % NODES);
+      stacks.add(List.of(derivedOn(holders.get(shard), 1, 900), derivedOn(standIn, 1, 100)));
+    }
+    Manifest rebuilt = Manifest.empty(SHARDS, 0).withSegments(stacks);
+    cluster.nodes.get(0).slowness = 200;
+    cluster.nodes.get(1).slowness = 3;
+    cluster.nodes.get(2).cold = true;
+
+    for (int pass = 0; pass < 4; pass++) {
+      tasksOfAStage(3, rebuilt);
+      assertThat(runners).isEqualTo(holders);
+      engine = pass == 2 ? cluster.elect() : engine;
+    }
+
+    Manifest published =
+        Manifest.empty(SHARDS, 0)
+            .withSegments(
+                Collections.nCopies(SHARDS, List.of(derivedOn(cluster.nodes.get(2), 0, 900))));
+    assertThat(tasksOfAStage(1, published).get(2)).as("of the cold worker").isLessThan(4);
+  }
+
+  private static Segment derivedOn(Node node, long epoch, long bytes) {
+    List<String> replicas = List.of(node.name + ":7000");
+    long blob = LedgerIds.blob(epoch, bytes);
+    return new Segment(TableFamily.DIRECTORY, blob, bytes, 0, 0, 0, 1, replicas);
+  }
+
+  @Test
+  void tablesThatAreWrittenOnceAreSpreadEvenlyWhateverTheSpeeds() {
+    cluster.nodes.get(0).taskNanos *= 2;
+    tasksOfAStage(40);
+    assertThat(tasksOfAStage(1).get(0)).isLessThan(4);
+    cluster.plan = cluster.plan.with(DerivedCopies.TWO.writtenOnce());
+    assertThat(tasksOfAStage(1)).containsOnly(4);
   }
 
   @Test

@@ -65,7 +65,7 @@ public interface BlobStore extends Redundancy {
    */
   long put(Path file, long epoch) throws IOException;
 
-  /** A segment's blob, and the nodes that hold a copy in place of one of its shard's. */
+  /** A segment's blob, and its {@link Segment#replicas}. */
   record StoredSegment(long blob, List<String> substitutes) {}
 
   /**

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param salt its {@link Salt}
  * @param replicas the addresses of the nodes that took a copy in place of one of its shard's
- *     owners. Nearly always empty
+ *     owners, or the only copy that a rebuild wrote. Nearly always empty
  */
 public record Segment(
     TableFamily family,

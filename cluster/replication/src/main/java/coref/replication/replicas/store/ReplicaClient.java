@@ -54,12 +54,13 @@ final class ReplicaClient {
     return network;
   }
 
-  /** Returns the substitutes among the nodes that have the file. */
+  /** Returns the substitutes among the nodes that have the file, or the node with its only copy. */
   List<String> store(BlobFile file, Path path, ReplicaPlan plan, int shard, TableFamily family)
       throws IOException {
     List<NodeAddress> keepers = plan.keepers(shard, plan.derived().keptOf(family));
+    boolean isWrittenOnce = plan.derived().writtenOf(family) == 1;
     return writer.store(file, path, plan, shard, family).stream()
-        .filter(node -> !keepers.contains(node))
+        .filter(node -> isWrittenOnce || !keepers.contains(node))
         .map(NodeAddress::toString)
         .sorted()
         .toList();
