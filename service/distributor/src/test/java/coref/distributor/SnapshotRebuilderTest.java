@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.dataflow.WorkerFailure;
 import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.blocking.ValueHolders;
@@ -39,6 +40,7 @@ import coref.query.results.LineChunk;
 import coref.query.results.QuarantinedMention;
 import coref.query.shard.ShardQueryHandler;
 import coref.store.BlobStore;
+import coref.store.DiskReserve;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
@@ -475,6 +477,33 @@ final class SnapshotRebuilderTest {
 
     assertThat(rebuilt.resolution().score()).isEqualTo(original.resolution().score());
     assertThat(answers(rebuilt)).isEqualTo(answers);
+  }
+
+  @Test
+  void noMentionIsSuspectedWhenWorkersLackDisk() {
+    EpochWorkers.Factory full =
+        (base, mentions) -> {
+          passes++;
+          throw new FullWorkers();
+        };
+    SnapshotRebuilder rebuilder = new SnapshotRebuilder(local.environment, full, SEARCH);
+
+    assertThatThrownBy(() -> rebuilder.rebuild(original, blob -> false))
+        .matches(DiskReserve::isLackOfSpace);
+    assertThat(passes).as("none looks for unreadable mentions").isOne();
+  }
+
+  private static final class FullWorkers extends RuntimeException implements WorkerFailure {
+    private static final long serialVersionUID = 1L;
+
+    FullWorkers() {
+      super("A stage failed", new IOException("No space left for more copies"));
+    }
+
+    @Override
+    public boolean isOutOfMemory() {
+      return false;
+    }
   }
 
   @Test

@@ -68,6 +68,7 @@ public final class Checkpoint {
   private boolean recording;
   private int position;
   private boolean hasFailedStep;
+  private boolean takesLeastRoom;
 
   /** When the attempts began that have finished no step, or when the last of them failed. */
   private Long unaccountedSince;
@@ -116,6 +117,7 @@ public final class Checkpoint {
     recording = true;
     position = 0;
     hasFailedStep = false;
+    takesLeastRoom = false;
     unaccountedSince = unaccountedSince == null ? nanoTime.getAsLong() : unaccountedSince;
   }
 
@@ -173,6 +175,14 @@ public final class Checkpoint {
     }
   }
 
+  /**
+   * Says that a fresh start would need no less disk than this attempt, so that a lack of it counts
+   * like any other failure.
+   */
+  public void noteLeastRoom() {
+    takesLeastRoom = true;
+  }
+
   /** Later steps hold only while this text stays the same. */
   public void dependOn(String input) throws IOException {
     step(input, () -> null);
@@ -220,7 +230,7 @@ public final class Checkpoint {
     CheckpointRef next =
         stored().get().afterFailure(unaccountedSince == null ? 0 : millisSince(unaccountedSince));
     unaccountedSince = nanoTime.getAsLong();
-    if (DiskReserve.isLackOfSpace(failure)
+    if ((DiskReserve.isLackOfSpace(failure) && !takesLeastRoom)
         || WorkerFailure.ranOutOfMemory(failure)
         || (next.failures() >= MIN_FAILURES && next.failedMillis() > next.workedMillis())) {
       LOG.warn("epoch {}: the finished steps are given up, and taken again", published + 1);

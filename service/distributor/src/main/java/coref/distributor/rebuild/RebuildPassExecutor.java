@@ -3,6 +3,7 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
+import coref.dataflow.WorkerFailure;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.checkpoint.Checkpoint;
 import coref.distributor.disk.DiskBudget;
@@ -15,6 +16,7 @@ import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.BlobStore;
+import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
 import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.EpochReport;
@@ -142,6 +144,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     }
     LOG.warn(
         "The new derived tables have room for one copy only. The others follow once the old tables are gone");
+    checkpoint.noteLeastRoom();
     return blobs.writeDerivedOnce(base.epoch() + 1);
   }
 
@@ -215,6 +218,12 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
       return (T) result;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      // A cluster's workers report it as a failed stage, for which mentions would be suspected.
+      if (e instanceof WorkerFailure && DiskReserve.isLackOfSpace(e)) {
+        throw new UncheckedIOException(e.getMessage(), new IOException(e));
+      }
+      throw e;
     }
   }
 

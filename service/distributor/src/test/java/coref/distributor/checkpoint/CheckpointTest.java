@@ -111,6 +111,19 @@ final class CheckpointTest {
   }
 
   @Test
+  void soDoesALackOfDiskUnlessTheStepsTakeTheLeastRoom() throws IOException {
+    IOException full = new IOException("No space left on device");
+    checkpoint.noteLeastRoom();
+    checkpoint.failed(full);
+    checkpoint.beginAttempt();
+    assertThat(take("a", "b")).isEmpty();
+
+    checkpoint.failed(full);
+    checkpoint.beginAttempt();
+    assertThat(take("a", "b")).containsExactly("a", "b");
+  }
+
+  @Test
   void otherInputsBeginTheWorkAgain() throws IOException {
     takeOver(0);
     assertThatIOException().isThrownBy(() -> take("a", "other"));
