@@ -23,7 +23,7 @@ Only the last was built. The others were ruled out by reading the code, and have
 
 ## When it is given up
 
-Nothing repairs unpublished files, so a checkpoint can be why attempts fail. Checking its files first was the first idea, but a node that restarts looks like one that is lost. So it is dropped after three failures that have lasted as long as its steps took, which at most doubles the delay. A lack of disk or memory drops it at once, since the next attempt may then choose fewer copies or smaller slices.
+Nothing repairs unpublished files, so a checkpoint can be why attempts fail. Checking its files first was the first idea, but a node that restarts looks like one that is lost. So it is dropped after three failures that have lasted as long as its steps took, which at most doubles the delay. A lack of disk or memory drops it at once, since the next attempt may then choose fewer copies or smaller slices. A lack of disk does not if the rebuild [writes one copy already](bugs/disks/rebuild-runs-out-of-room.md).
 
 A checkpoint that kills whoever uses it leaves no failure behind, so takeovers are counted too, before any step is read. The 13th in a row without a finished step or a recorded failure drops it. Two rolling restarts make at most ten.
 

@@ -1,7 +1,5 @@
 # A rebuild in one copy ran out of room, and began again
 
-**Open.**
-
 **Found by** the run on a dozen real nodes: 3 million mentions and 8 GiB each, `derived-copies=2`, and the two servers of one shard destroyed.
 
 **How it showed.** The rebuild slowed from slice 10 of 16 on. In the last two, tasks failed with "No space left for more copies". The distributor was killed, and its successor went on from the checkpoint.
@@ -25,4 +23,18 @@ Two more mistakes made it worse. A cluster reports a full disk as a failed stage
 
 Default settings can meet the same in any rebuild that has room for one copy only: an upgrade or a salvage on dense disks, or after a file has lost all three copies. The loss of two nodes causes no rebuild there.
 
-**Test.** The case `rebuild-runs-out-of-room`, which is expected to fail.
+**Fix.** The only copy decides where a shard runs.
+
+- A file that is written once names its node in its manifest entry, as it does a substitute. So the checkpoint tells a successor too.
+- Until the tables are published, the server that has most of them runs the shard (`SoleCopies`). It does not leave for being slow.
+- The first such pass spreads the shards evenly, as the reserve assumes, and not by speed.
+- A lack of disk ends the attempt without a search for unreadable mentions. In a rebuild that writes one copy it counts [like any other failure](../../checkpoints.md#when-it-is-given-up).
+
+Evicting from the cache was rejected, since a task needs all of its shard's files at once. A runner that the distributor merely remembers would be lost with it.
+
+**Test.** The case `rebuild-runs-out-of-room`, also with `KILL=1`. Before the fix four tasks failed, and the rebuild began again. `StragglersTest`, `CheckpointTest` and `SnapshotRebuilderTest` have the parts. **The run on real nodes was not repeated.**
+
+**Cost.** Such a rebuild goes at the pace of its slowest node. In that run one node took about 1.7 times as long for a shard, so a slice would take up to 35 s instead of 22 (by arithmetic).
+
+**What stays.** A worker that dies or falls silent still hands its shards to other nodes, which fetch them, now perhaps with their record. If they have no room the attempt fails, and the next goes on from the checkpoint.
+Shards are spread by number, and not by free disk. After the publication, a shard has one server until there is room for its second copy.
