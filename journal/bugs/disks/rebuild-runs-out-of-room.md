@@ -36,5 +36,5 @@ Evicting from the cache was rejected, since a task needs all of its shard's file
 
 **Cost.** Such a rebuild goes at the pace of its slowest node. In that run one node took about 1.7 times as long for a shard, so a slice would take up to 35 s instead of 22 (by arithmetic).
 
-**What stays.** A worker that dies or falls silent still hands its shards to other nodes, which fetch them, now perhaps with their record. If they have no room the attempt fails, and the next goes on from the checkpoint.
+**What stays.** A worker that dies or falls silent still hands its shards to other nodes, which fetch them, now perhaps with their record. If they have no room the attempt fails, and the next goes on from the checkpoint: with a worker killed in the case, the third attempt published.
 Shards are spread by number, and not by free disk. After the publication, a shard has one server until there is room for its second copy.
