@@ -316,6 +316,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [The third copies came back in the middle of a purge](disks/loan-ends-during-a-purge.md)
 - [After an abandoned rebuild, one copy of a derived file was enough to publish](disks/one-copy-after-an-abandoned-rebuild.md)
 - [A 429 blamed the speed of resolving when the disks were full](disks/refusal-blames-the-speed.md)
+- [A rebuild in one copy ran out of room, and began again](disks/rebuild-runs-out-of-room.md)
 
 ## Epochs
 
