@@ -443,3 +443,59 @@ Fitted to the 160 nodes, it had given 124 to 156 s on 1,000. So the machines tha
 4. **A successor needs 26 s** from its predecessor's death until it continues.
 5. **A feed's epochs take 1.7 to 4 s,** and a mention waits for up to two. The slowest came in its first half minute.
 6. **The load** is eleven epochs that each wait like a day, after 163 s in which the clients make up and sort their parts.
+
+## 140 nodes, after the speed work of 0.5.0
+
+[The questions](a-dozen-real-nodes.md#the-questions-written-before-the-runs) came first. It is one run of `89222ef89` with default settings: 420 million mentions (seed 70111), and days of 12.6 million. The five seeds had three cores. Seven clients asked 50 queries a second each.
+The machines' tasks took 0.65 to 2.88 times the median one's CPU. We did not run `verify`.
+
+| | took | [160 nodes](#160-nodes), on other machines | the limit |
+| --- | --- | --- | --- |
+| the load | 1,463 s | 2,045 | 420 |
+| three days, with their expansions | 82, 79, 87 s | 112, 124, without them | 14 |
+| the clients' p50; p99; failed | 18 to 23 ms; 79 to 105 ms; none | | |
+| a fourth day, with faults and on nearly full disks | 207 s | | |
+
+### The second day
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 2.7 | 2.7 | 2.7 | 0 | 0 | 3 | 19 | 7 | 8 | 26 | 1 | 4 | 32 |  |
+| ReadMentions | 1 | 1.5 | 2.3 | 3.2 | 11 | 3 | 19 | 7 | 5 | 2 | 35 | 2 | 6 | 11 | a late start 0.8 |
+| ReadLateMentions | 1 | 1.0 | 1.4 | 2.2 | 42 | 4 | 8 | 3 | 5 | 1 | 19 | 0 | 5 | 11 | a shared core 0.8 |
+| ReleaseMail+AdmitMentions+DetectCommonValues | 1 | 0.5 | 0.8 | 1.0 | 65 | 0 | 12 | 3 | 1 | 1 | 11 | 1 | 2 | 3 | a shared core 0.2 |
+| SummarizeMentions | 1 | 1.5 | 2.9 | 5.6 | 52 | 3 | 5 | 3 | 1 | 1 | 15 | 0 | 6 | 14 | a shared core 2.7 |
+| LookUpKeys | 1 | 1.5 | 2.2 | 3.0 | 38 | 4 | 2 | 3 | 1 | 1 | 19 | 1 | 5 | 26 | a shared core 0.8 |
+| RouteMentions+SendRevisions | 1 | 1.2 | 1.7 | 2.5 | 33 | 4 | 2 | 3 | 1 | 1 | 22 | 3 | 4 | 28 | a shared core 0.8 |
+| InitialClustering | 2 | 4.7 | 6.5 | 9.0 | 46 | 2 | 5 | 3 | 1 | 1 | 15 | 0 | 4 | 22 | a shared core 2.6 |
+| Blocking | 3 | 3.0 | 4.3 | 5.8 | 37 | 2 | 2 | 3 | 1 | 1 | 17 | 2 | 2 | 33 | a shared core 1.5 |
+| SelectCandidates | 2 | 2.7 | 3.6 | 4.8 | 17 | 6 | 3 | 3 | 2 | 1 | 27 | 3 | 6 | 34 | a shared core 0.7, its mail 0.5 |
+| ScoreCandidates+SendExpansions | 2 | 3.4 | 4.5 | 5.4 | 47 | 1 | 2 | 3 | 1 | 1 | 14 | 3 | 2 | 27 | more work 0.6, a shared core 0.3 |
+| SampleSuperEntities | 2 | 1.2 | 2.2 | 3.5 | 30 | 2 | 12 | 3 | 1 | 1 | 26 | 3 | 2 | 20 | more work 1.3 |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 1 | 2.6 | 4.3 | 7.1 | 27 | 4 | 7 | 3 | 6 | 1 | 30 | 4 | 8 | 11 | a shared core 2.8 |
+| UpdateQueryIndex+LogEntities+ReportLists | 1 | 3.2 | 4.6 | 6.2 | 36 | 2 | 5 | 3 | 3 | 1 | 20 | 1 | 4 | 25 | a shared core 1.6 |
+| IndexSharedTerms+NoteFormerIds+WriteDirectory | 1 | 1.2 | 1.5 | 2.7 | 42 | 1 | 2 | 3 | 2 | 1 | 16 | 2 | 3 | 29 | a shared core 1.1 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 1 | 5.4 | 7.6 | 10.0 | 1 | 2 | 25 | 3 | 9 | 1 | 26 | 0 | 9 | 25 | a shared core 2.4 |
+| shorter ones | 35 | 2.1 | 2.9 | 3.9 | 19 | 2 | 3 | 5 | 2 | 1 | 18 | 3 | 1 | 45 | a shared core 0.7, waiting 0.1, polling 0.1 |
+| **all** | 57 | 39.6 | 55.9 | 78.5 | 29 | 2 | 8 | 4 | 3 | 1 | 21 | 2 | 5 | 24 | a shared core 19.0, more work 1.9, a late start 0.9 |
+| meanwhile: sending | 1 | 3.2 | 4.0 | 4.4 | 5 | 1 | 8 | 16 | 7 | 6 | 28 | 1 | 5 | 24 |  0.5 |
+
+Against the 500 nodes, the first stage begins after 2.7 s for 12.0, and the median node needs 40 s for 58. The tail, from the median node to the last, is 39 s for 34: these machines were more uneven. Whether the loss of lending is part of that, this run cannot say.
+
+### The day with faults
+
+The distributor's node and two that were drawn at random were killed 20 s after the summaries. A fourth, a seed, ran for a tenth of the time.
+
+- The slow node left 5 s after it was slowed, and its replay took 2 s. One sound node left in stage 22, which cost 9.5 s. All replays took 13 s, where they took 71 on 500 nodes.
+- The successor was elected after 4 s, and went on with all 12 stages after 13 s, where it was 26.
+- No query failed.
+- **The disks had room for only three quarters of the day.** That epoch was published after 108 s, which is 26 s more than a calm day with a third more mentions. The rest took three more epochs and 99 s.
+
+So the faults cost at least 26 s, and by proportion about 45. The must of 30 is not shown to be met.
+
+### What stands in the way
+
+1. **The page cache.** A node read 3.7, 5.4 and 6.9 GB in the three days, for 90,000 new mentions. [On a dozen nodes](a-dozen-real-nodes.md#what-stands-in-the-way) that grows with the corpus, and the day with it.
+2. **The disk.** Three copies and three days' retained files fill 8 GiB so far that a fourth day in a row is held back. A run at the full size has to pause for the retention before it, or have larger disks.
+3. **The tail,** which is half of the day. In most stages the last node's tasks shared its core with its own mail, copies and paging.
+4. **Bytes.** A node sent 450 to 620 MB a day. [No encoding pays](bytes-of-a-day.md).

@@ -92,9 +92,7 @@ class SegmentFaultsTest {
   void oneCopyIsEnoughForARebuildButNotForTheEpochThatTakesItsPlace() throws Exception {
     start(600, "a", "b", "c");
     blobs.writeDerivedOnce(epoch).close();
-    long blob =
-        retry(() -> blobs.putSegment(contents, checksum, epoch, 0, TableFamily.DIRECTORY, 0))
-            .blob();
+    long blob = retry(this::writeDerivedInAllCopies);
     Segment fresh = new Segment(TableFamily.DIRECTORY, blob, Files.size(contents), checksum, 0, 1);
     Segment old = new Segment(TableFamily.DIRECTORY, LedgerIds.blob(epoch - 1, 1), 1, 0, 0, 1);
     await("a copy", () -> !filesOn(2).isEmpty());
@@ -147,6 +145,15 @@ class SegmentFaultsTest {
   private Segment write() throws Exception {
     return segment(
         retry(() -> blobs.putSegment(contents, checksum, epoch, 0, TableFamily.RECORD, 0)).blob());
+  }
+
+  /** Fails while the writer's copy of the plan is still that of the rebuild. */
+  private long writeDerivedInAllCopies() throws IOException {
+    var stored = blobs.putSegment(contents, checksum, epoch, 0, TableFamily.DIRECTORY, 0);
+    if (!stored.substitutes().isEmpty()) {
+      throw new IOException("It was written to " + stored.substitutes());
+    }
+    return stored.blob();
   }
 
   private void checkBeforePublishing(Segment... stack) throws Exception {
