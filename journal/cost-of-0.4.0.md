@@ -252,3 +252,43 @@ The method is the same, on another VM and with a new seed. "New" is `1da122009`.
 - **Queries during the days are slower in every run at the median,** by 15% or 0.9 ms. We have not looked for the cause. Their p99 lies inside the old range.
 - **The load takes 7% less time by medians,** but the ranges overlap, and it was slower in the second pair. Its CPU time is the same, and so are the whole command's time and CPU time.
 - **The search still loses more recall,** .0116 for .0100. Precision is higher, so F1 is the same.
+
+## The table that the results had
+
+
+    ./coref bench --nodes 24 --first-cpu 0 --mentions 2000000 --day-mentions 60000 --days 6 --queries 240 --seed 77531 \
+        --warm-up 3 --pace 1200 --pace-seconds 15 --set idle-search=off --json
+
+A VM of 32 AMD EPYC cores that ran nothing else. 0.3.0 (`1622d81b`) and 0.4.0 (`1da122009`) ran in turn, three times each: medians, with ranges.
+Each run passed `verify`, and no query failed. [The journal](cost-of-0.4.0.md#six-small-days-on-the-final-code) has every run.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| six days of 3% each, seconds | 25.1 (25.0-25.4) | 22.8 (21.7-22.9) |
+| their CPU seconds | 495 (491-499) | 456 (435-469) |
+| days 2 to 6, seconds | 19.9 (19.9-20.1) | 18.0 (17.2-18.3) |
+| their CPU seconds | 378 (370-381) | 342 (331-358) |
+| put off: one epoch of [queued expansions](queued-expansions.md) after day 6, seconds | none | 2.0 (1.9-2.2) |
+| CPU seconds from day 6 until that epoch ends, with all background work | | 82 (78-82) |
+| the six days and that epoch, seconds | 25.1 (25.0-25.4) | 24.8 (23.9-24.8) |
+| the days' stages | 158 | 142, and 24 put off |
+| bytes sent for each of their mentions | 2,408 | 1,513, and 6 put off |
+| bytes written for each | 1,282 | 1,133, and 1 put off |
+| queries during the days, p50 in ms | 5.5 (5.5-5.7) | 6.4 (6.4-6.7) |
+| their p99 | 33.8 (31.1-34.0) | 31.7 (31.1-31.8) |
+| a feed of 1,200 a second, acknowledged to found: p50 in seconds | 3.57 (3.39-3.62) | 0.92 (0.89-0.96) |
+| its p99 | 5.08 (4.95-5.10) | 1.54 (1.49-1.55) |
+| queries during the feed, p50 in ms | 5.8 (5.7-5.8) | 5.3 (5.2-5.4) |
+| their p99 | 49 (47-49) | 28 (27-29) |
+| the load, seconds | 65 (62-67) | 61 (59-64) |
+| its CPU seconds | 1,048 (1,016-1,090) | 1,034 (1,017-1,055) |
+| B-cubed F1 | .9663 | .9664 |
+| its precision and recall | .9724, .9603 | .9733, .9595 |
+
+**Better:** the days settle 9% sooner, take 8% less CPU time, send 37% fewer bytes and write 12% fewer.
+A feed's mentions are found in a quarter of the time, and queries during it take 42% less at p99. The feed lasts only 15 s, and only in 0.4.0 does a pause precede it.
+
+**No better:** at this size the work that the days put off takes about as long as they save, and the pause in which it runs uses more CPU time than they save.
+The load is 7% faster by medians, but the ranges overlap, and its CPU time is the same. So is F1, and the queries' p99 during the days lies inside the range of 0.3.0.
+
+**Worse:** queries during the days take 15% longer at the median, and were slower in every run. Recall is .0008 lower.

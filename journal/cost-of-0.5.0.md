@@ -18,3 +18,13 @@ A fresh VM of 32 AMD EPYC cores. 0.4.0 (`e3f03a7f7`) and `511b86402` ran in turn
 
 **A day now takes two epochs,** since a snapshot is `settled` only once its queued expansions are done. 0.4.0 stopped the clock before them. That is the first thing to win back, perhaps by expanding within the day's epoch.
 The rest was not divided among the changes. The larger name index, the counts of contacts and the new terms of the model all add work. Both versions had three copies here, since the disks were not dense: [that cost](a-third-copy-in-the-reserve.md#what-it-costs) comes on top.
+
+## After the speed work
+
+A day is one epoch again. With the command of [the results](../docs/results.md#24-nodes-on-one-machine), which has smaller days than the one above:
+
+| | 0.4.0 | `aa3f9d65c` |
+| --- | --- | --- |
+| five days, seconds | 19.9, 19.9, 19.6 | 22.7, 23.8, 21.6 |
+| the expansions that were put off | 5.4, 7.7, 6.5 | none |
+| the load | 52.1, 50.2, 49.2 | 57.2, 54.9, 53.1 |
