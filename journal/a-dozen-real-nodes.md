@@ -82,7 +82,7 @@ On 8 GiB, `67664fb23` and `c8126c1ce` refused all mentions for minutes after the
 
 Seven gateways of the 140 that had not been asked before gave their status in 2 to 3.5 s, and counted all bookies that were up. Copies were really missing then, so we could not check that count.
 
-**In all records,** of over 600,000 requests, no older epoch followed a newer one, and each of over 27,000 acknowledged mentions was there in time and at the end. Only the rebuilds and the loss of power failed any query at a sound node.
+**In the eight records that we judged,** of over 600,000 requests, no older epoch followed a newer one, and each of over 27,000 acknowledged mentions was there in time and at the end. Only the rebuilds and the loss of power failed any query at a sound node.
 
 ## What stands in the way
 
