@@ -76,7 +76,7 @@ On 8 GiB, `67664fb23` and `c8126c1ce` refused all mentions for minutes after the
 | --- | --- | --- |
 | two nodes destroyed that served one shard, after five days | no query failed at a sound node; an epoch after 14 s | 15 s; 60 s |
 | the same with `derived-copies=2`, at `459f7a8f2` | [the rebuild ran out of room twice](bugs/disks/rebuild-runs-out-of-room.md), and ended after 36 minutes, once we had added two nodes | it ends |
-| the same with that mended, at `73bb1dc4f`, and the distributor killed | the successor went on after slice 4 of 16 | it ends, without beginning again |
+| the same with that mended, at `73bb1dc4f`, and the distributor killed | it ended after 19.5 minutes, and the successor repeated no finished slice. Meanwhile 6% of the queries failed. No mention was lost | it ends, without beginning again |
 | 140 nodes: a seed returns after four minutes | it had its vote again 130 s later | |
 | then all lose power | a quorum 9 s after their start, writes after 14, the last failed query after 40, and 69 s without an epoch | 30 s |
 

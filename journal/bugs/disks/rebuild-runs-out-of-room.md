@@ -32,7 +32,7 @@ Default settings can meet the same in any rebuild that has room for one copy onl
 
 Evicting from the cache was rejected, since a task needs all of its shard's files at once. A runner that the distributor merely remembers would be lost with it.
 
-**Test.** The case `rebuild-runs-out-of-room`, also with `KILL=1`. Before the fix four tasks failed, and the rebuild began again. `StragglersTest`, `CheckpointTest` and `SnapshotRebuilderTest` have the parts. **The run on real nodes was not repeated.**
+**Test.** The case `rebuild-runs-out-of-room`, also with `KILL=1`. Before the fix four tasks failed, and the rebuild began again. `StragglersTest`, `CheckpointTest` and `SnapshotRebuilderTest` have the parts. [Repeated on real nodes](../../a-dozen-real-nodes.md#faults), the rebuild ended without beginning again, but a slice took about 50 s. Just after it, a slice of the idle search still failed for lack of room, and the next epoch took 48 s.
 
 **Cost.** Such a rebuild goes at the pace of its slowest node. In that run one node took about 1.7 times as long for a shard, so a slice would take up to 35 s instead of 22 (by arithmetic).
 
